@@ -231,6 +231,19 @@ fn a_newcomer_with_a_small_disk_is_promoted_with_a_radius_that_fits() {
     assert!((limit / 2..=limit).contains(&world.disk(newcomer).used_bytes()));
 }
 
+/// The least radius brings it about ten chunks, and it has room for two.
+#[test]
+#[should_panic(expected = "it is a holder of chunks that it has no room for")]
+fn a_newcomer_that_is_too_small_for_the_least_radius_leaves_no_chunk_short() {
+    let mut world = one_section(42, 4, 10);
+    let chunks = world.stock(10_000, LEN);
+    let newcomer = world.add_node();
+    world.set_capacity(newcomer, 2 * footprint(LEN as u32));
+    world.run_for(World::REPAIR_TIME);
+    let lacks = |it| world.holders(it).contains(&newcomer) && !world.disk(newcomer).has(it);
+    assert!(!chunks.iter().any(lacks), "it is a holder of chunks that it has no room for");
+}
+
 /// Two chunks take 70% of it, and a third does not fit.
 #[test]
 fn an_adult_with_room_for_only_two_chunks_shrinks_its_radius() {

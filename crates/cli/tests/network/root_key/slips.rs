@@ -169,18 +169,35 @@ fn the_folders_notice_has_the_mark_that_keeps_the_program_of_0_3_0_from_signing(
     Ok(())
 }
 
-#[test]
-fn clearing_an_alarm_delivers_no_purge_that_was_killed_before_any_node_had_it() -> Result<()> {
-    let staff = Staff::new()?;
+/// Leaves the folder as a purge does that is killed before any node has it.
+fn store_a_purge(staff: &Staff) -> Result<()> {
     let network = Network::new(staff.network.dev()?.ticket.parse::<Ticket>()?.genesis)?;
     let key = codec::from_word("rootkey", &staff.safe.script("cat root-key")?)?;
     let (mut notices, (purged, pieces)) = (staff.notices()?, List::new([[7; 32]]));
     notices.amend_root(&network, &key, |notice| notice.purged = purged)?;
     notices.add_pieces(&pieces);
     staff.office.write("steward/notice", codec::to_word("notice", &notices));
+    Ok(())
+}
+
+#[test]
+fn clearing_an_alarm_delivers_no_purge_that_was_killed_before_any_node_had_it() -> Result<()> {
+    let staff = Staff::new()?;
+    store_a_purge(&staff)?;
     staff.in_three_steps("clear-alarm", "The founder's key is retired")?;
     assert_eq!(staff.notices()?.root().purged, List::default());
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "a purge that was never delivered")]
+fn a_folder_can_withdraw_after_a_killed_purge_and_an_offline_notice() {
+    let staff = with_old_copy().unwrap();
+    store_a_purge(&staff).unwrap();
+    let contacts = "env -u SECTIONSTORE_TICKET sectionstore steward contacts 127.0.0.1:9";
+    assert!(staff.office.script(contacts).is_ok());
+    let withdraw = "sectionstore steward withdraw $(sectionstore put steward/ticket) --yes";
+    staff.office.script(withdraw).unwrap();
 }
 
 /// A network whose folder has the root key, and a copy of that in `old`.
