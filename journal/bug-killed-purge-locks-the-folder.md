@@ -5,3 +5,5 @@
 **How it showed.** A purge was killed once it had stored its notice, and `steward contacts` then ran offline. `withdraw`, `purge`, `announce` and `replace-key steward` all refused from then on. Nothing is lost.
 
 **Cause.** The folder forgets an undelivered purge only while that is the last thing that the root has signed. No command may deliver it.
+
+**Test.** `a_folder_can_withdraw_after_a_killed_purge_and_an_offline_notice` is expected to fail.

@@ -8,3 +8,5 @@ At 150 GB a section, this takes a capacity of under about 150 MB.
 **Cause.** A newcomer without room may ask for its promotion, as it can be of use to a full section. It does not ask whether the section is full.
 
 **A fix to try.** Ask for no promotion without room, unless the section is tight.
+
+**Test.** `a_newcomer_that_is_too_small_for_the_least_radius_leaves_no_chunk_short` is expected to fail. The simulator's own judge excuses a holder without room, so the test looks at the disk.

@@ -910,5 +910,14 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | The launcher's lost disk, and the search for the part of a broken word | As strict. Each had a wrong expectation. |
 | The scripts of re-founded notices, old tickets, late contacts and 1970 | As strict or stricter, but without the real 0.4.0. |
 | The scripts of rclone, `audit --sha256`, `rescue`'s old output and the unreachable holder | **Narrower:** their successors lack the real rclone, a full disk, 0.4.0's output, and `audit`. |
-| The pacer's `a_flood_of_packets_leaves_transfers_half…`, the expected failures of P9 and P29 | The first pinned a fault: its free direction must now take 0.5 s, not 4. The others got upper bounds. Nobody else has read that. |
-| `a_line_for_an_earlier_version_of_the_collection_still_holds`, `a_link_that_a_broken_register_cannot_take…`, the script of denied links | The first two follow fixes. The script is gone although its mode `top` still fails. Nobody else has read that. |
+| The pacer's `a_flood_of_packets_leaves_transfers_half…`, the expected failures of P9 and P29 | The first pinned a fault: its free direction must now take 0.5 s, not 4. The others got upper bounds. A second reader found the first as narrow, and the others stricter. |
+| `a_line_for_an_earlier_version_of_the_collection_still_holds`, `a_link_that_a_broken_register_cannot_take…`, `a_line_behind_a_withdrawn_page…` | **Slightly laxer or narrower:** the first lost its check of a warning, the second its `audit`, and the third stops early for new gateways. |
+| The script of denied links | Its mode `link` has a successor as strict. Mode `top` asked that a line for a whole version hold in later ones, which the design rules out. A second reader found that defensible, but undocumented. It now is documented. |
+| The scenarios of slow uplinks and of eight neighbours | Stricter, but slack: the first allows 5 late seeds and 300 s, where 2 and 224 s were measured. |
+| The script of a blackout after a version | **Laxer:** its successor has no S3, blackout or read. |
+| `new_bytes_have_a_later_second_whatever_the_clock_says…` | **Laxer:** two puts in one millisecond are now a second apart, as the old timing demanded the bug. The reader found a fault just there, which is mended and has its case. |
+| `a_journal_lifts_no_withdrawal_and_names_no_version…` | It had become laxer, and hid a leak. It now first adds a journal without a network. |
+| The expected failures of purges in outages and with earlier states | Their names went to passing tests on real nodes, with a visible outage and a revoked grant. The old cases are still expected to fail, under new names. |
+| The tests of purged chunks, lifts from another machine, skipped files and both checkpoint keys | Stricter. `crafted::publish` and `no_command_hands_over…` are as strict. |
+| The script of blamed copies | A reader missed the `--undo` in its successor. `Archive::purge` runs it, so it is as strict. |
+| `a_backup_lifts_nothing_while_the_network_has_only_the_roots_half…` | It reaches its state through the library, as the command now refuses. It asserts that too. |
