@@ -631,6 +631,22 @@ async fn a_faulty_line_denies_the_records_in_it_and_no_others() {
     assert_eq!(archive.status(&archive.url("b/data/scan")).await, 200);
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "another folder is denied")]
+async fn a_remark_after_a_path_with_a_space_denies_no_other_folder() {
+    let archive = Archive::new().await;
+    archive.deny(&[&format!("{} annex/scan # reported", &archive.url("a")[3..])]).await;
+    assert_eq!(archive.status(&archive.url("a/data/scan")).await, 200, "another folder is denied");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the folder is served")]
+async fn a_remark_after_a_folders_final_slash_denies_that_folder() {
+    let archive = Archive::new().await;
+    archive.deny(&[&format!("{} reported by Smith", &archive.url("a/")[3..])]).await;
+    assert_eq!(archive.status(&archive.url("a/data/scan")).await, 451, "the folder is served");
+}
+
 /// A gateway for `root` as the collection `box`, with the list `denied` in `dir`.
 async fn start_in(dir: &std::path::Path, memory: &Arc<Memory>, root: &Link) -> Site {
     let deny = DenyList::open(dir.join("denied"), None).unwrap().saved_in(dir.join("saved"));

@@ -324,3 +324,17 @@ fn a_backup_lifts_nothing_while_the_network_has_only_the_roots_half_of_a_change_
     assert!(error.to_string().contains("a list that no node has given"), "{error}");
     archive.steward("withdraw --again").map(drop)
 }
+
+#[test]
+#[should_panic(expected = "it does not warn of the second")]
+fn a_new_key_names_an_undone_withdrawal_although_another_is_set_aside() {
+    let archive = Archive::new(&[]).unwrap();
+    let script = "for it in 1 2; do
+            sectionstore steward withdraw $(echo $it | sectionstore put -) --overrule --yes
+            cp -aL steward other-$it; sectionstore steward withdraw --undo $it --yes --dir other-$it
+        done
+        ! sectionstore steward replace-key steward --overrule 2>&1";
+    let said = archive.shell.script(script).unwrap();
+    assert!(said.contains("That stays so"), "{said}");
+    assert!(said.contains("takes that down again"), "it does not warn of the second");
+}
