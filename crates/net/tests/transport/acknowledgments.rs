@@ -12,11 +12,11 @@ use noq_proto::{
     ClientConfig, Connection, ConnectionHandle, DatagramEvent, Endpoint, FourTuple, PathId,
     PathStatus, TransportConfig,
 };
-use rustls::client::AlwaysResolvesClientRawPublicKeys;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, WantsClientCert};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::sign::CertifiedKey;
-use rustls::{DigitallySignedStruct, Error, SignatureScheme};
+use rustls::{ConfigBuilder, DigitallySignedStruct, Error, SignatureScheme};
 use sectionstore_protocol::Peer;
 use sectionstore_protocol::allowance::{Allowance, LEAST_BYTES};
 use sectionstore_protocol::io::Source;
@@ -76,19 +76,26 @@ impl ServerCertVerifier for Credulous {
     }
 }
 
-fn client_config() -> ClientConfig {
+pub fn raw_key() -> Arc<CertifiedKey> {
     /// What stands before an Ed25519 seed in PKCS #8.
     const PKCS8: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
-    let provider = iroh::tls::default_provider();
     let secret = PrivateKeyDer::Pkcs8([PKCS8, &[7; 32]].concat().into());
-    let key = provider.key_provider.load_private_key(secret).unwrap();
-    let key = CertifiedKey::new(vec![key.public_key().unwrap().to_vec().into()], key);
-    let mut tls = rustls::ClientConfig::builder_with_provider(provider)
+    let key = iroh::tls::default_provider().key_provider.load_private_key(secret).unwrap();
+    CertifiedKey::new(vec![key.public_key().unwrap().to_vec().into()], key).into()
+}
+
+/// A client that takes any raw key for its server's.
+pub fn credulous() -> ConfigBuilder<rustls::ClientConfig, WantsClientCert> {
+    rustls::ClientConfig::builder_with_provider(iroh::tls::default_provider())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .unwrap()
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(Credulous))
-        .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(key.into())));
+}
+
+fn client_config() -> ClientConfig {
+    let key = AlwaysResolvesClientRawPublicKeys::new(raw_key());
+    let mut tls = credulous().with_client_cert_resolver(Arc::new(key));
     tls.alpn_protocols = vec![alpn(PROTOCOL)];
     let (mut transport, mut congestion) = (TransportConfig::default(), CubicConfig::default());
     congestion.initial_window(1 << 30);

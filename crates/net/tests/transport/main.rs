@@ -11,6 +11,7 @@ mod floods;
 mod handshakes;
 mod held_handshakes;
 mod hostile;
+mod late_confirmation;
 mod limits;
 mod lists;
 mod party;
