@@ -12,3 +12,6 @@ A test of that fix found the same for a plain path, and for other quotes. So a p
 **Test.** `a_faulty_line_denies_the_records_in_it_and_no_others`.
 
 **Cost.** A mistyped `NAME/Box 17` also denies any `NAME/Box`, until the line is mended.
+
+**Open.** An independent test of the fix found that it denies too much: a line is cut at each of its first eight spaces, so `NAME/Box 1 annex/b # reported` also closes `Box 1`. We keep the fix, as the old fault served what was to be denied.
+A remark after a final slash still denies nothing. `a_remark_after_a_path_with_a_space_denies_no_other_folder` and `a_remark_after_a_folders_final_slash_denies_that_folder` are expected to fail. Keeping only the longest cut that resolves is a fix to try.

@@ -23,3 +23,5 @@ Any withdrawal or undo in the backup still signed the undone one again.
 **Cost.** A thief's undo holds until `withdraw --again` or a new key.
 
 **What is left.** Those two commands are the cure for a thief's undo, which has the same signature as another copy's. So they take the record down again, after naming it. `a_new_key_in_a_backup_leaves_an_undone_withdrawal_undone` is expected to fail.
+
+**A missing warning (open).** An independent test of the last mend found that `replace-key steward` names only a withdrawal that is set aside, and not a second one that it takes down again. `taken_down_again` returns after its first sentence. `a_new_key_names_an_undone_withdrawal_although_another_is_set_aside` is expected to fail.

@@ -13,3 +13,5 @@
 **Cost.** Four liars can shrink such a disk once it is over half full.
 
 **What is left,** by reading. A disk that has no room for even one whole chunk never has a large copy, and so still does not shrink.
+
+An independent test of the fix found one more cost. In a section with no adult to spare, such a disk cannot shrink, and now refuses small writes for which it has room, as larger full disks do.

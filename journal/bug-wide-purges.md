@@ -39,3 +39,5 @@ The guide's answer to a theft, `withdraw --written-by` and a purge, deleted ever
 **Cost.** After a grant was revoked for any other reason, the option needs `--stolen-since always`. The name's versions are read once more for each withdrawal.
 
 **What is left.** If the steward has not revoked the grant and gives no date, the option takes the honest files too, as it was asked to. `a_purge_with_earlier_states_spares_honest_files_although_nothing_shows_the_theft` is expected to fail.
+
+**A slow clock (open).** An independent test found that the walk back from the newest version stops at the first time before the date, also above the withdrawn version. That then spares itself, and the purge deletes nothing. Our fix caused it, and the old fault lost data. `upgrade/dated-purge-stops-at-a-slow-clock.py` shows it.

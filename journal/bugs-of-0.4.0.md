@@ -98,10 +98,12 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [The outside judge excused late answers, and never read S3's versions](bug-judge-excused-late-answers.md)
 - [Killed get leaves a private file open](bug-killed-get-leaves-a-private-file-open.md)
 - [A killed purge closed gateways for good](bug-killed-purge-closes-gateways-for-good.md)
+- [A killed purge and an offline notice lock the steward's folder](bug-killed-purge-locks-the-folder.md)
 - [A killed `withdraw` closed every gateway](bug-killed-withdraw-closes-gateways.md)
 - [A label locked the ledger](bug-label-locks-the-ledger.md)
 - [Large ZIPs were cut for lack of memory](bug-large-zips-cut-each-other-off.md)
 - [The last sound copy was given up for rotten ones](bug-last-sound-copy-is-given-up.md)
+- [A late confirmation of a handshake aborted a node](bug-late-confirmation-aborts-a-node.md)
 - [A completion's late failure was no XML](bug-late-failure-of-a-completion-is-no-xml.md)
 - [A late list took 30 s for each hop](bug-late-lists.md)
 - [A restart forgot a late re-founding](bug-late-order-is-forgotten.md)
@@ -315,6 +317,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A ticket lacks new contacts after an offline `resize`](bug-ticket-lacks-new-contacts-after-a-resize.md)
 - [A key's time went back](bug-time-goes-back.md)
 - [A withdrawn version moves files' times forward](bug-time-goes-forward.md)
+- [A newcomer that is too small for the least radius is promoted](bug-tiny-newcomer-is-promoted.md)
 - [The same `rm`, run twice, removed both twins](bug-twins.md)
 - [Two gateways dated a key in the future](bug-two-gateways-date-a-key-in-the-future.md)
 - [After an upgrade, `--undo` left a bag broken](bug-undo-after-upgrade-leaves-a-bag-broken.md)

@@ -104,6 +104,7 @@ def staff(net: Network, cases: list[Event], revoked: Party, signers: list[Party]
     time.sleep(15)
     lifted = do('undo', 'replace-key', 'steward', '--lift', files=[cases[4]['files']['a']])
     net.note('steward', **{**lifted, 'kind': 'revoke', 'grant': 'forged', 'files': [], 'chunks': []})
+    do('notice', 'withdraw', '--again')  # After `--lift`, the folder purges nothing until then.
     purge(cases[3], withdraw(cases[3]))
     cases[0]['is_withdrawn'] = cases[4]['is_withdrawn'] = False
 
