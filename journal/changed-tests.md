@@ -921,3 +921,6 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | The tests of purged chunks, lifts from another machine, skipped files and both checkpoint keys | Stricter. `crafted::publish` and `no_command_hands_over…` are as strict. |
 | The script of blamed copies | A reader missed the `--undo` in its successor. `Archive::purge` runs it, so it is as strict. |
 | `a_backup_lifts_nothing_while_the_network_has_only_the_roots_half…` | It reaches its state through the library, as the command now refuses. It asserts that too. |
+| `a_signed_file_is_void_once_another_copy…` | **Laxer:** it is expected to fail, as its fix was undone. |
+| `a_put_that_has_reached_no_node_counts_from_that_run` | Its new case of a symbolic link has only the spelling with final slashes. |
+| The outside scenario `upkeep` | It runs `withdraw --again` before its last purge, with the same limits. Nobody else has read that. |
