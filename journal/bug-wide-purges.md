@@ -40,4 +40,6 @@ The guide's answer to a theft, `withdraw --written-by` and a purge, deleted ever
 
 **What is left.** If the steward has not revoked the grant and gives no date, the option takes the honest files too, as it was asked to. `a_purge_with_earlier_states_spares_honest_files_although_nothing_shows_the_theft` is expected to fail.
 
-**A slow clock (open).** An independent test found that the walk back from the newest version stops at the first time before the date, also above the withdrawn version. That then spares itself, and the purge deletes nothing. Our fix caused it, and the old fault lost data. `upgrade/dated-purge-stops-at-a-slow-clock.py` shows it.
+**A slow clock.** An independent test found that the walk back from the newest version stopped at the first time before the date, also above the withdrawn version. That then spared itself, and the purge deleted nothing. The fix above had caused it.
+The walk now passes over such a version, which alone stays whole, and the command names it (`a_dated_purge_reaches_past_a_later_version_with_a_slow_clock_and_leaves_that_whole`).
+To take it too would have been simpler. But the wrong clock may as well be that of the withdrawn version, and the later one would then be honest and from before the theft. The cost is that files which such a version still has need an earlier date.

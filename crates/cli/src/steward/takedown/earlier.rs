@@ -11,6 +11,7 @@ use futures_util::StreamExt;
 use sectionstore_client::cover::TakedownLine;
 use sectionstore_client::{Client, Root};
 
+use crate::console::note;
 use crate::steward::folder::Steward;
 use crate::steward::ledger;
 
@@ -36,6 +37,11 @@ pub async fn limit(
         let mut log = pin!(reader.log(newest, usize::MAX));
         while let Some(version) = log.next().await {
             let doubt = match (version, stolen_since) {
+                // Its clock may have been slow, so it does not date the versions before it.
+                (Ok(it), Some(since)) if it.time() < since && it.number() > own => {
+                    line.exempt.push(it.number());
+                    continue;
+                }
                 (Ok(it), Some(since)) if it.time() < since => break,
                 (Ok(it), None) if it.number() <= own && !good.contains(&it.publisher().0) => {
                     format!(
@@ -58,6 +64,13 @@ pub async fn limit(
             );
         }
         line.earliest = stolen_since.map_or(0, |_| earliest);
+        line.exempt.retain(|number| *number > earliest);
+        if let Some(later) = line.exempt.last().filter(|_| earliest <= own) {
+            note(format_args!(
+                "warning: {name}@{later} bears a time before that date, although {name}@{own} does not, so a clock \
+                 was wrong. It stays whole, unless you give an earlier date."
+            ));
+        }
     }
     Ok(())
 }

@@ -3,7 +3,10 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use sectionstore_client::{ChunkSource, Client, Grant, Link};
+use sectionstore_lab::Network;
+use sectionstore_protocol::codec;
 
 use super::Archive;
 
@@ -88,5 +91,49 @@ fn a_dated_purge_leaves_an_earlier_version_what_the_thief_has_not_changed() -> R
     let purged = Vec::from_iter((1..=3).flat_map(|it| archive.chunks(it, "purged").unwrap()));
     let is_purged = files.map(|it| purged.contains(&archive.address(it).unwrap()));
     assert_eq!(is_purged, [false, false, false, true]);
+    Ok(())
+}
+
+/// Makes `link` the next version of the `grant`'s name, by a clock that is slow.
+fn publish_in_1970(network: &Network, grant: &str, link: &Link) -> Result<()> {
+    let (ticket, grant): (_, Grant) = (network.dev()?.ticket.parse()?, grant.parse()?);
+    tokio::runtime::Runtime::new()?.block_on(async {
+        let client = Client::connect(&ticket, None).await?;
+        let newest = client.newest(grant.name().context("no name")?).await?;
+        let record = client.read(newest.context("no version")?.address(), None, 0).await?;
+        let (previous, link) = (codec::decode(&record)?, codec::encode(link).into());
+        let next = grant.version(client.network(), Some(&previous), link, 0).context("no name")?;
+        client.publisher(grant)?.put_stream(&next.version.encode()[..]).await?;
+        client.decide(next).await?;
+        Ok(())
+    })
+}
+
+#[test]
+fn a_dated_purge_reaches_past_a_later_version_with_a_slow_clock_and_leaves_that_whole() -> Result<()>
+{
+    let archive = Archive::new(&["letters"])?;
+    let files = ["all/box/deed", "all/box/junk", "all/box/more", "all/kept/scan"];
+    let add = |file| archive.scan(file, 3000).and_then(|()| archive.edit("put all --into letters"));
+    let backdate = |link: &str| {
+        let grant = archive.shell.script("cat letters.grant")?;
+        publish_in_1970(&archive.network, &grant, &link.parse()?)
+    };
+    let honest = add(files[0])?;
+    // A version's time counts in whole seconds.
+    sleep(Duration::from_secs(1));
+    let theft = jiff::Timestamp::now();
+    files[1..].iter().try_for_each(|file| add(file).map(drop))?;
+    archive.shell.script("cp -r all later; rm later/box/{junk,more}")?;
+    backdate(&honest)?;
+    let later = archive.edit("put later --into letters")?;
+    backdate(&later)?;
+    archive.edit("restore letters@1")?;
+    archive.steward("withdraw letters@4/box letters@4/kept")?;
+    let said =
+        archive.steward(&format!("purge 1 2 --with-earlier-states --stolen-since {theft}"))?;
+    let purged = Vec::from_iter((1..=2).flat_map(|it| archive.chunks(it, "purged").unwrap()));
+    let is_purged = files.map(|it| purged.contains(&archive.address(it).unwrap()));
+    assert_eq!(is_purged, [false, true, true, false], "{said}");
     Ok(())
 }

@@ -76,6 +76,8 @@ pub struct TakedownLine {
     pub parts: Vec<(String, Link)>,
     /// The first version of its name in which it covers any path.
     pub earliest: u64,
+    /// The versions after its own in which it covers none.
+    pub exempt: Vec<u64>,
     /// Whether no chunks but the known are looked for.
     pub is_closed: bool,
     /// Whether it covers paths in the versions of names, and not only in collections without one.
@@ -106,6 +108,7 @@ impl TakedownLine {
             known_spared: Vec::new(),
             parts: Vec::new(),
             earliest: 0,
+            exempt: Vec::new(),
             is_closed: false,
             holds_in_versions: true,
         }

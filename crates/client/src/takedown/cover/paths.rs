@@ -22,8 +22,8 @@ pub struct Paths {
     roots: HashMap<Link, usize>,
     /// Where the lines begin that hold only in the versions of one name, in one of them, or in one record.
     named: HashMap<Root, usize>,
-    /// Where those begin that hold in a run of a name's versions.
-    earlier: HashMap<(Name, Range<u64>), usize>,
+    /// Where those begin that hold in a run of a name's versions, but for some.
+    earlier: HashMap<(Name, Range<u64>, Vec<u64>), usize>,
     nodes: Vec<TrieNode>,
 }
 
@@ -76,8 +76,9 @@ impl Paths {
                     let (only, fresh) = (number.filter(|_| is_whole), paths.nodes.len());
                     let start = *match (only, line.earliest) {
                         (Some(only), earliest) if only < earliest => continue,
-                        (None, earliest @ 2..) => {
-                            paths.earlier.entry((name.clone(), earliest..u64::MAX)).or_insert(fresh)
+                        (None, earliest) if earliest > 1 || !line.exempt.is_empty() => {
+                            let versions = (name.clone(), earliest..u64::MAX, line.exempt.clone());
+                            paths.earlier.entry(versions).or_insert(fresh)
                         }
                         _ => paths.named.entry(Root::Name(name.clone(), only)).or_insert(fresh),
                     };
@@ -110,7 +111,7 @@ impl Paths {
     pub(crate) fn cover_earlier_states(&mut self, (index, line): (usize, &TakedownLine)) {
         let Some(Root::Name(name, Some(number))) = &line.named else { return };
         for (path, link) in &line.parts {
-            let versions = (name.clone(), line.earliest..*number);
+            let versions = (name.clone(), line.earliest..*number, Vec::new());
             let start = *self.earlier.entry(versions).or_insert(self.nodes.len());
             self.below(start, path).namesakes.push((index, link.clone()));
         }
@@ -122,8 +123,9 @@ impl Paths {
             return self.arrive(Vec::from_iter(self.named.get(version).copied()), root);
         };
         let starts = [version, &Root::Name(name.clone(), None)].map(|it| self.named.get(it));
-        let earlier = self.earlier.iter().filter_map(|((of, versions), start)| {
-            (of == name && number.is_some_and(|it| versions.contains(&it))).then_some(start)
+        let earlier = self.earlier.iter().filter_map(|((of, versions, exempt), start)| {
+            let holds = |it| versions.contains(&it) && !exempt.contains(&it);
+            (of == name && number.is_some_and(holds)).then_some(start)
         });
         self.arrive(starts.into_iter().flatten().chain(earlier).copied().collect(), root)
     }
