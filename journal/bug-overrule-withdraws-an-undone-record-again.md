@@ -24,4 +24,5 @@ Any withdrawal or undo in the backup still signed the undone one again.
 
 **What is left.** Those two commands are the cure for a thief's undo, which has the same signature as another copy's. So they take the record down again, after naming it. `a_new_key_in_a_backup_leaves_an_undone_withdrawal_undone` is expected to fail.
 
-**A missing warning (open).** An independent test of the last mend found that `replace-key steward` names only a withdrawal that is set aside, and not a second one that it takes down again. `taken_down_again` returns after its first sentence. `a_new_key_names_an_undone_withdrawal_although_another_is_set_aside` is expected to fail.
+**A missing warning.** An independent test of the last mend found that `replace-key steward` named only a withdrawal that was set aside, and not a second one that it took down again. `taken_down_again` returned after its first sentence.
+It now gives both, and the second for each withdrawal with a chunk that the folder's notice has and the network serves (`a_new_key_names_an_undone_withdrawal_although_another_is_set_aside`). That costs nothing.

@@ -215,9 +215,8 @@ impl ReplaceKey {
             withdrawn.extend(theirs.items(theirs.withdrawn()));
         }
         // A damaged record must not hold up the cure for a theft.
-        let again =
-            Withdrawals::load(&steward.dir).ok().and_then(|it| it.taken_down_again(&own, theirs));
-        again.inspect(|it| note(format_args!("Careful: {it}")));
+        let again = Withdrawals::load(&steward.dir).map(|it| it.taken_down_again(&own, theirs));
+        again.unwrap_or_default().iter().for_each(|it| note(format_args!("Careful: {it}")));
         steward.take_roots(theirs);
         name_next_steward(
             steward,

@@ -387,15 +387,16 @@ impl Withdrawals {
         Some(format!("{ended}. {DOWN_AGAIN}"))
     }
 
-    /// The warning for a command that signs the folder's `own` list again, although `theirs` have ended a part.
-    pub fn taken_down_again(&self, own: &Notices, theirs: &Notices) -> Option<String> {
-        // An earlier command has taken that over.
-        if let Some(ended) = self.ended_by(own).or_else(|| undone_elsewhere(self.set_aside.iter()))
-        {
-            return Some(format!("{ended}. {STAYS_UNDONE}"));
-        }
-        let ended = self.ended_by(theirs)?;
-        Some(format!("{ended}. {DOWN_AGAIN}"))
+    /// The warnings for a command that signs the folder's `own` list again, although `theirs` have ended a part.
+    pub fn taken_down_again(&self, own: &Notices, theirs: &Notices) -> Vec<String> {
+        // An earlier command has taken those undos over.
+        let over = self.all.iter().filter(|it| self.is_behind(own) && it.is_ended_by(own));
+        let returns = |chunk| is_served(theirs, chunk) && !is_served(own, chunk);
+        let again = self.all.iter().filter(|it| it.withdrawn.iter().any(returns));
+        let stays = undone_elsewhere(over.chain(&self.set_aside));
+        let again = undone_elsewhere(again).filter(|_| self.is_behind(theirs));
+        let warnings = [(stays, STAYS_UNDONE), (again, DOWN_AGAIN)].into_iter();
+        warnings.filter_map(|(ended, what)| Some(format!("{}. {what}", ended?))).collect()
     }
 
     pub fn lost(&self) -> BTreeSet<Address> {

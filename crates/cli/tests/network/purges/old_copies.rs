@@ -326,7 +326,6 @@ fn a_backup_lifts_nothing_while_the_network_has_only_the_roots_half_of_a_change_
 }
 
 #[test]
-#[should_panic(expected = "it does not warn of the second")]
 fn a_new_key_names_an_undone_withdrawal_although_another_is_set_aside() {
     let archive = Archive::new(&[]).unwrap();
     let script = "for it in 1 2; do
@@ -337,4 +336,8 @@ fn a_new_key_names_an_undone_withdrawal_although_another_is_set_aside() {
     let said = archive.shell.script(script).unwrap();
     assert!(said.contains("That stays so"), "{said}");
     assert!(said.contains("takes that down again"), "it does not warn of the second");
+    for (warning, named) in [("stays so", [true, false]), ("down again", [false, true])] {
+        let line = said.lines().find(|line| line.contains(warning)).unwrap();
+        assert_eq!([1, 2].map(|it| line.contains(&format!("withdrawal {it} ("))), named, "{line}");
+    }
 }
