@@ -67,14 +67,7 @@ pub fn ensure_follows(file: &Path, own: &Notices, theirs: &Notices, overrule: bo
     };
     let mut undone = Vec::new();
     if is_foreign(|it| it.root) {
-        let (own, theirs) = (own.root(), theirs.root());
-        undone.extend([
-            ("the stable contacts", own.contacts != theirs.contacts),
-            ("the cleared alarms", own.cleared != theirs.cleared),
-            ("the least protocol", own.least_protocol != theirs.least_protocol),
-            ("the sizes of sections", own.seating != theirs.seating),
-            ("the release", own.release != theirs.release),
-        ]);
+        undone.extend(root_settings(own.root(), theirs.root()));
     }
     // A new key is meant to end all that the old one's thief has signed.
     if is_foreign(|it| it.steward) && seen.steward.epoch == ours.steward.epoch
@@ -98,6 +91,17 @@ pub fn ensure_follows(file: &Path, own: &Notices, theirs: &Notices, overrule: bo
         note(format_args!("warning: this folder's settings replace the network's: {undone}"));
     }
     Ok(())
+}
+
+/// The root's settings in words, each with whether the two differ in it.
+pub fn root_settings(own: &RootNotice, theirs: &RootNotice) -> [(&'static str, bool); 5] {
+    [
+        ("the stable contacts", own.contacts != theirs.contacts),
+        ("the cleared alarms", own.cleared != theirs.cleared),
+        ("the least protocol", own.least_protocol != theirs.least_protocol),
+        ("the sizes of sections", own.seating != theirs.seating),
+        ("the release", own.release != theirs.release),
+    ]
 }
 
 fn read(file: &Path) -> Result<Vec<Versions>> {

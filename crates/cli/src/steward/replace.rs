@@ -21,7 +21,7 @@ use super::kept::Kept;
 use super::ledger::{self, Issued};
 use super::revoke::sign_revocations;
 use super::steps::{self, Draft, Gathered, Root, RootSteps};
-use super::takedown::Withdrawals;
+use super::takedown::{Withdrawals, undelivered};
 use super::undone::Undone;
 use super::{rebuild, second_key};
 use crate::access::Access;
@@ -73,6 +73,9 @@ impl ReplaceKey {
         let _locks = (lock(dir)?, is_stewards.then(|| stop_issuing(dir)).transpose()?);
         // The old key is not needed, and may be lost.
         let mut steward = Steward::open_without_key(dir, fresh_key()?)?;
+        if is_stewards && self.announcement.ticket.is_none() {
+            undelivered::ensure_none_in_doubt(&steward)?;
+        }
         let mut root = self.root.open(dir, &steward.network)?;
         let waiting = dir.join(if is_stewards { NEXT_KEY_FILE } else { NEXT_SERVICE_FILE });
         let waits = steps::read::<NextKeys>(NEXT_WORD, &waiting);

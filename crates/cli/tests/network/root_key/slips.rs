@@ -190,14 +190,45 @@ fn clearing_an_alarm_delivers_no_purge_that_was_killed_before_any_node_had_it() 
 }
 
 #[test]
-#[should_panic(expected = "a purge that was never delivered")]
-fn a_folder_can_withdraw_after_a_killed_purge_and_an_offline_notice() {
-    let staff = with_old_copy().unwrap();
-    store_a_purge(&staff).unwrap();
-    let contacts = "env -u SECTIONSTORE_TICKET sectionstore steward contacts 127.0.0.1:9";
-    assert!(staff.office.script(contacts).is_ok());
-    let withdraw = "sectionstore steward withdraw $(sectionstore put steward/ticket) --yes";
-    staff.office.script(withdraw).unwrap();
+fn a_folder_can_withdraw_after_a_killed_purge_and_an_offline_notice() -> Result<()> {
+    let staff = with_old_copy()?;
+    store_a_purge(&staff)?;
+    staff.office.script("env -u SECTIONSTORE_TICKET sectionstore steward contacts 127.0.0.1:9")?;
+    staff.fails("steward announce steward/notice", "never delivered");
+    let withdraw = "sectionstore steward withdraw $(sectionstore put steward/ticket) --yes 2>&1";
+    let said = staff.office.script(withdraw)?;
+    assert!(said.contains("(the stable contacts): repeat any command"), "{said}");
+    assert_eq!(networks(&staff)?.root().purged, List::default());
+    staff.office.run("steward contacts 127.0.0.1:9")?;
+    let theirs = networks(&staff)?;
+    assert_eq!(theirs.root().contacts, ["127.0.0.1:9"]);
+    assert_eq!(theirs.root().purged, List::default());
+    assert_ne!(*theirs.withdrawn(), List::default());
+    Ok(())
+}
+
+#[test]
+fn keys_can_be_replaced_after_a_killed_purge() -> Result<()> {
+    let staff = with_old_copy()?;
+    store_a_purge(&staff)?;
+    let offline = |whose| {
+        let line = format!("sectionstore steward replace-key {whose} --yes");
+        staff.office.script(&format!("env -u SECTIONSTORE_TICKET {line}"))
+    };
+    offline("service")?;
+    let error = offline("steward").unwrap_err().to_string();
+    assert!(error.contains("run this with --ticket"), "{error}");
+    let said = staff.office.script("sectionstore steward replace-key steward --yes 2>&1")?;
+    assert!(said.contains("(the service's keys): repeat any command"), "{said}");
+    staff.office.run("steward replace-key service --yes")?;
+    let theirs = networks(&staff)?;
+    assert!(theirs.root().steward.is_some() && theirs.root().service.is_some());
+    assert_eq!(theirs.root().purged, List::default());
+    offline("steward").map(drop)
+}
+
+fn networks(staff: &Staff) -> Result<Notices> {
+    Ok(staff.office.run("status --fresh-ticket")?.parse::<Ticket>()?.notices)
 }
 
 /// A network whose folder has the root key, and a copy of that in `old`.
