@@ -21,6 +21,8 @@ fn assert_handed_over(seen: &str, missed: &str) -> Result<()> {
     let (shell, steward) = (Shell::of(&network), network.dir().join("steward"));
     shell.script(&format!("ln -s {} steward; ln -s steward signer; {seen}", steward.display()))?;
     let old: Ticket = shell.script("cat steward/ticket")?.parse()?;
+    // An undo reads the sample. Until spares have fetched a chunk, the five may have all of its copies.
+    network.await_copies(&network.census()?.chunks(), 7)?;
     let side = network.settle_seats()?.sections.remove(0);
     let plain = side.adults.iter().filter(|adult| !side.elders.contains(adult));
     let few = plain.take(5).map(|adult| network.node(adult)).collect::<Result<Vec<_>>>()?;
