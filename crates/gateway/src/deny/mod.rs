@@ -16,6 +16,7 @@ mod list;
 mod moves;
 mod named;
 mod notices;
+mod readings;
 mod saved;
 mod verdict;
 
