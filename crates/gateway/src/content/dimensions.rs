@@ -61,7 +61,7 @@ async fn measure(
                 Some((u16::from_le_bytes([a, b]).into(), u16::from_le_bytes([c, d]).into()))
             }
             _ if mime.starts_with("image/") => {
-                imagesize::reader_size(&mut blocks).ok().map(|it| as_shown(mime, &mut blocks, it))
+                stored(mime, &mut blocks).map(|it| as_shown(mime, &mut blocks, it))
             }
             _ => return Ok(None),
         };
@@ -70,6 +70,18 @@ async fn measure(
         }
     }
     Ok(None)
+}
+
+fn stored(mime: &str, file: &mut Blocks) -> Option<ImageSize> {
+    let size = imagesize::reader_size(&mut *file).ok();
+    if size.is_some() || mime != "image/jpeg" || file.wanted.is_some() {
+        return size;
+    }
+    // That library takes fill bytes for a marker. This one skips no profile or preview, and so reads more.
+    file.at = 0;
+    let mut decoder = jpeg_decoder::Decoder::new(file);
+    decoder.read_info().ok()?;
+    decoder.info().map(|it| ImageSize { width: it.width.into(), height: it.height.into() })
 }
 
 fn as_shown(
@@ -99,6 +111,7 @@ fn orientation(mime: &str, file: &mut Blocks) -> Option<u32> {
             ("image/png", [_, _, _, _, b'I', b'D', b'A', b'T', ..]) => return None,
             ("image/png", [a, b, c, d, ..]) => 12 + u64::from(u32::from_be_bytes([a, b, c, d])),
             (_, [0xff, 0xe1, _, _, b'E', b'x', b'i', b'f', 0, 0]) => break at + 10,
+            (_, [0xff, 0xff, ..]) => 1,
             (_, [0xff, 0xdb..=0xfe, a, b, ..]) => 2 + u64::from(u16::from_be_bytes([a, b])),
             _ => return None,
         };

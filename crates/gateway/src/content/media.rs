@@ -5,8 +5,6 @@
 use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
 use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE};
 use html5gum::{StartTag, Token, Tokenizer};
-use quick_cache::sync::Cache;
-use sectionstore_client::FileLink;
 
 /// Enough for the signatures of common formats, and the least that a holder can prove.
 pub(crate) const SNIFF_BYTES: u64 = 1024;
@@ -36,27 +34,6 @@ const SIGNATURES: [(&[u8], &str); 12] = [
     // What a Mac saves as `._7.txt` beside `7.txt`.
     (b"\0\x05\x16\x07", "application/applefile"),
 ];
-/// These take about 20 MiB.
-const LABELS: usize = 1 << 16;
-
-/// The `Content-Type` of files that were lately sent. Finding a text's encoding costs forty times as much as sending the text.
-pub(crate) struct Labels(Cache<(FileLink, Option<&'static str>, usize), String>);
-
-impl Labels {
-    pub fn new() -> Self {
-        Self(Cache::new(LABELS))
-    }
-
-    /// For a `file` that begins with `start`, and whose name may give its type.
-    pub fn of(&self, file: &FileLink, named: Option<&'static str>, start: &[u8]) -> String {
-        let key = (file.clone(), named, start.len());
-        self.0.get(&key).unwrap_or_else(|| {
-            let label = labelled(kind(named, start), start);
-            self.0.insert(key, label.clone());
-            label
-        })
-    }
-}
 
 /// The type that the extension of `path` stands for, if it is a known one.
 pub(crate) fn by_name(path: &str) -> Option<&'static str> {
@@ -112,7 +89,7 @@ pub(crate) fn drawing(start: &[u8]) -> Option<StartTag<()>> {
 }
 
 /// The `Content-Type` of a file of type `mime` that begins with `start`. For a text, it has the encoding.
-fn labelled(mime: &str, start: &[u8]) -> String {
+pub(super) fn labelled(mime: &str, start: &[u8]) -> String {
     let Some(kind) = mime.strip_prefix("text/") else { return mime.to_owned() };
     let encoding = encodings(start)[0];
     // These can name their own encoding, and the header would overrule that with a guess.

@@ -9,6 +9,7 @@ mod dimensions;
 mod download;
 mod fairness;
 mod inside;
+mod labels;
 mod listing;
 pub(crate) mod media;
 mod mirrors;
@@ -45,8 +46,9 @@ use self::dimensions::Sizes;
 use self::download::{Download, WINDOW_BYTES};
 use self::fairness::Fairness;
 pub(crate) use self::fairness::LEAST_GREEDY;
+use self::labels::Labels;
 use self::listing::{Listing, ListingFormat};
-use self::media::{Labels, SNIFF_BYTES};
+use self::media::SNIFF_BYTES;
 use self::mirrors::Listed;
 use self::misses::Misses;
 pub(crate) use self::plain::stream;
@@ -67,6 +69,8 @@ use crate::shared::Shared;
 const HEADERS_WITHIN: Duration = Duration::from_secs(20);
 /// A range from the middle of a file does not wait longer than this for the file's type.
 const SNIFF_WITHIN: Duration = Duration::from_secs(1);
+/// A text that begins in ASCII is searched for its encoding until its request is this old.
+const LABEL_WITHIN: Duration = Duration::from_secs(5);
 /// Decoding a page of a folder costs several times as much as sending a small file.
 pub(crate) const DECODED_PAGES: usize = 256;
 /// Of a file. A table that grows to hold them is built three times.
@@ -334,7 +338,7 @@ impl Content {
             probed.inspect_err(|error| misses.note(from, error))?;
         }
         let note = move |error: &Error| bare_from.iter().for_each(|from| misses.note(*from, error));
-        let opened = self.open(admitted, source(request), file, path, fetched).await;
+        let opened = self.open(admitted, (source(request), began), file, path, fetched).await;
         let (mime, first, rest) = opened.inspect_err(&note)?;
         let pieces = body::paced(first, rest, lease).inspect_err(note);
         let pieces = self.timed(pieces, end - start, began);
@@ -365,31 +369,36 @@ impl Content {
     async fn open(
         &self,
         admitted: &Admitted,
-        source: io::Source,
+        (source, began): (io::Source, Instant),
         file: &FileLink,
         path: &str,
         range: Range<u64>,
     ) -> Result<(Option<String>, Bytes, Download), Error> {
+        let download = |range| {
+            Download::new(admitted.clone(), self.shared.budget.clone(), source, file.clone(), range)
+        };
         let begin = async |range| {
-            let budget = self.shared.budget.clone();
-            let mut download = Download::new(admitted.clone(), budget, source, file.clone(), range);
+            let mut download = download(range);
             Ok::<_, Error>((download.next().await?.unwrap_or_default(), download))
         };
         let named = media::by_name(path);
+        let reading_on = (|end| download(0..end), began + LABEL_WITHIN);
         let has_start = range.start == 0 && range.end >= SNIFF_BYTES.min(file.bytes());
         if named.is_some() || has_start {
             let (first, rest) = begin(range).await?;
             let mime = match named {
                 Some(named) if !has_start => named.to_owned(),
-                _ => self.labels.of(file, named, &first),
+                _ => self.labels.of((file, named), &first, reading_on).await,
             };
             return Ok((Some(mime), first, rest));
         }
         let start = Box::pin(timeout(SNIFF_WITHIN, begin(0..SNIFF_BYTES.min(file.bytes()))));
         let ((first, rest), start) = tokio::try_join!(begin(range), start.map(Ok))?;
         // The range is right without a type, and a missing one contradicts no other response.
-        let mime =
-            start.ok().and_then(Result::ok).map(|(first, _)| self.labels.of(file, None, &first));
+        let mime = match start {
+            Ok(Ok((start, _))) => Some(self.labels.of((file, None), &start, reading_on).await),
+            _ => None,
+        };
         Ok((mime, first, rest))
     }
 

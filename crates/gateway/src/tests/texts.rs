@@ -305,13 +305,39 @@ async fn a_folders_name_counts_among_its_files_words_also_once_a_later_version_h
     }
 }
 
-/// The header goes out before the rest of the file has been read.
-#[tokio::test]
-#[should_panic(expected = "it is called UTF-8")]
+#[tokio::test(start_paused = true)]
 async fn a_text_whose_first_accent_comes_late_is_not_labelled_with_a_wrong_encoding() {
     let site = Site::new(8, 64).await;
-    let rows = ["Smith,Whitby\n".repeat(6000).as_bytes(), b"M\xfcller,K\xf6ln\n"].concat();
-    let url = format!("/a/{}/a.csv", site.folder(&[("a.csv", rows)]).await);
-    let answer = site.get(&url, &[]).await;
-    assert!(!header(&answer, "content-type").contains("utf-8"), "it is called UTF-8");
+    let (old, new) = (&b"M\xfcller,K\xf6ln\n"[..], "Müller,Köln\n".as_bytes());
+    for (ascii, last, label) in [
+        (78_000, old, "text/csv; charset=windows-1252"),
+        (78_000, new, "text/csv; charset=utf-8"),
+        (78_000, b"", "text/csv; charset=utf-8"),
+        // The accent is the last byte of a piece.
+        (65_535, b"\xe9t\xe9 dernier\n", "text/csv; charset=windows-1252"),
+        (65_535, "été dernier\n".as_bytes(), "text/csv; charset=utf-8"),
+        (1 << 20, old, "text/csv"),
+    ] {
+        let rows = b"Smith,Whitby\n".iter().cycle().take(ascii).chain(last).copied();
+        let url = format!("/a/{}/a.csv", site.folder(&[("a.csv", Vec::from_iter(rows))]).await);
+        for headers in [&[][..], &[("range", "bytes=0-2000")]] {
+            assert_eq!(header(&site.get(&url, headers).await, "content-type"), label, "{ascii}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_text_names_no_encoding_while_the_part_that_may_show_it_is_unavailable() {
+    let site = Site::new(8, 64).await;
+    let last = b"M\xfcller,K\xf6ln\n";
+    let url = site.save(&[&vec![b'a'; CHUNK][..], last].concat()).await;
+    let lost = site.save(last).await[3..].parse::<Link>().unwrap().top()[0];
+    site.memory.state().unavailable.insert(lost);
+    let label = async || {
+        header(&site.get(&url, &[("range", "bytes=0-2000")]).await, "content-type").to_owned()
+    };
+    assert_eq!(label().await, "text/plain");
+    site.memory.state().unavailable.clear();
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(label().await, "text/plain; charset=windows-1252");
 }

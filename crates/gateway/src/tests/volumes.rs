@@ -222,10 +222,16 @@ async fn so_it_has_with_late_exif_fields_and_with_the_oldest_bmp_header() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it is left out")]
 async fn a_jpeg_with_fill_bytes_has_a_canvas() {
-    let photo = [b"\xff\xd8\xff\xff", FRAME].concat();
-    assert_eq!(canvas("a.jpg", photo).await, json!([30, 20]), "it is left out");
+    let frame = [FRAME, b"\x03\x01\x11\0\x02\x11\0\x03\x11\0"].concat();
+    let upright =
+        b"\xff\xe1\0\x22Exif\0\0II*\0\x08\0\0\0\x01\0\x12\x01\x03\0\x01\0\0\0\x06\0\0\0\0\0\0\0";
+    for (exif, size) in [(&b""[..], [30, 20]), (upright, [20, 30])] {
+        for scan in [Vec::new(), vec![7; 200_000]] {
+            let photo = [b"\xff\xd8\xff\xff", exif, b"\xff", &frame, &scan].concat();
+            assert_eq!(canvas("a.jpg", photo).await, json!(size));
+        }
+    }
 }
 
 #[tokio::test]
