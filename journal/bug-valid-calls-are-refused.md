@@ -1,20 +1,32 @@
 # Valid calls were refused
 
-**Three cases of five are fixed.** An independent test of S3 found it in 0.4.0.
+**Fixed, but for the long path.** An independent test of S3 found it in 0.4.0.
 
 **How it showed.** Five got an error: boto3's calls on a bucket by SigV2, an upload of type `multipart/related`, 120 small metadata, a copy from a name of two letters, and a read of a path of over 1,024 bytes.
 
 **Cause.** boto3 signs the bucket's path with a slash that it does not send. The gateway took every `multipart/` type for a form. hyper takes 100 headers. `s3s` has Amazon's limits on a copy's source and on keys built in.
 
-**Fix.** A refused path is tried again with the slash, and only `multipart/form-data` is a form. hyper takes 700 headers. The last two stay, as clear refusals that Amazon has too. `s3s` has no setting for them, and no hook between its check of the signature and its parser.
+**Fix.** A refused path is tried again with the slash, and only `multipart/form-data` is a form. hyper takes 700 headers.
 
 **Test.** `unknown` in `s3_calls.py`. Expected to fail: `testing/known-bugs/s3/valid-calls-are-refused.py`.
 
 **Cost.** hyper allocates room for the headers of each request.
 
-`s3s` 0.17.0 has the same two checks built in, by its source, so an upgrade does not help.
+## Headers that `s3s` cannot parse
 
-`Content-Disposition` beyond ASCII fails in the same parser. Programs sign that header, so it cannot be changed before the check either. The script has that case too.
+`s3s` also refused a `Content-Disposition` beyond ASCII, which Amazon takes. That header and a copy's source are signed, so they cannot be changed before the check. `s3s` has no setting for either, nor has 0.17.0, by its source.
+
+**Fix.** A custom route of `s3s` gets a request after the signature's check and before the parser. `s3/detour.rs` takes only these requests that way, has a second service parse them with plain headers, and puts the signed ones back.
+Its test found a second cause: in a query, as in `response-content-disposition`, we took any letter beyond ASCII for a control character. Those now pass as UTF-8.
+
+**Test.** `a_disposition_beyond_ascii_and_a_copy_from_a_short_name_are_taken`, which also has a wrong signature, none, a missing grant and a wrong checksum.
+
+**Cost.** Such a request is parsed twice. A header that is no UTF-8 still fails its signature.
+
+## The long path stays
+
+`s3s` refuses a key of over 1,024 bytes before it checks the signature, so no route gets it. It would take a check of signatures of our own, or a changed copy of the library's 150,000 lines. We built neither.
+Amazon has the same limit, the refusal is clear, and `/c/NAME/path` serves the file.
 
 ## Regions
 

@@ -86,6 +86,11 @@ fn a_request_is_done_as_it_asks_or_changes_nothing() -> Result<()> {
 }
 
 #[test]
+fn a_disposition_beyond_ascii_and_a_copy_from_a_short_name_are_taken() -> Result<()> {
+    boto3("odd_headers")
+}
+
+#[test]
 fn nothing_damaged_lost_or_revoked_gets_into_an_object() -> Result<()> {
     boto3("upgrade damage revoked")
 }

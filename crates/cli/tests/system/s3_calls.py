@@ -228,6 +228,42 @@ def unknown() -> None:
         same(client(URLS[0], region_name=region).head_object(**at("region"))["ETag"], etag(region.encode()))
 
 
+def odd_headers() -> None:
+    shell("sectionstore steward grant --name ab --dir $DEV/steward > short; echo scan > scan")
+    shell("sectionstore put scan --into 'ab/Öl 1' --grant short --no-wait")
+    source, named = {"Bucket": "ab", "Key": "Öl 1"}, {"ContentDisposition": "inline; filename=Müller"}
+
+    def has(key: str, body: bytes) -> None:
+        got = TWO.get_object(**at(key))
+        same((got["Body"].read(), got["ContentDisposition"].encode("latin-1").decode()), (body, *named.values()))
+
+    for s3 in [ONE, client(URLS[0], "s3")]:
+        s3.put_object(**at("odd/put"), Body=b"put", **named)
+        has("odd/put", b"put")
+        s3.copy_object(**at("odd/copy"), CopySource=source, MetadataDirective="REPLACE", **named)
+        has("odd/copy", b"scan\n")
+        upload = {**at("odd/parts"), "UploadId": s3.create_multipart_upload(**at("odd/parts"), **named)["UploadId"]}
+        part = s3.upload_part_copy(**upload, PartNumber=1, CopySource=source)["CopyPartResult"]
+        s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": part["ETag"]}]})
+        has("odd/parts", b"scan\n")
+    same(ask("PUT", "odd/url?content-disposition=inline%3B%20filename%3DM%C3%BCller", b"url")[0], 200)
+    has("odd/url", b"url")
+    asked = ask("GET", "odd/url?response-content-disposition=%C3%B6")[1]["Content-Disposition"]
+    same((asked.encode("latin-1").decode(), ask("GET", "odd/url?response-content-disposition=a%0Ab")[0]), ("ö", 400))
+
+    # They pass every check that other writes do.
+    key = DEV["s3"]["access_key"]
+    thief = client(URLS[0], aws_access_key_id=key, aws_secret_access_key="wrong")
+    for s3, refusal in [(thief, "403 SignatureDoesNotMatch"), (client(URLS[0], UNSIGNED), "403 AccessDenied")]:
+        same(outcome(s3.put_object, **at("odd/put"), **named), refusal)
+        same(outcome(s3.copy_object, **at("odd/put"), CopySource=source), refusal)
+    same(outcome(ONE.put_object, **source, **named), "403 AccessDenied")
+    same(outcome(ONE.put_object, **at("odd/put"), **named, IfNoneMatch="*"), "412 PreconditionFailed")
+    same(outcome(ONE.put_object, **at("odd/put"), **named, Tagging="a=b"), "501 NotImplemented")
+    same(ask("PUT", "odd/put?content-disposition=%C3%BC&x-amz-checksum-crc32=AAAAAQ%3D%3D", b"lost")[0], 400)
+    has("odd/put", b"put")
+
+
 def presigned() -> None:
     # Amazon's JavaScript SDK adds the checksum of no bytes.
     same(ask("PUT", "q?x-id=PutObject&x-amz-meta-box=7&x-amz-checksum-crc32=AAAAAA%3D%3D", b"kept")[0], 200)

@@ -14,6 +14,7 @@ use tokio::time::timeout;
 
 use super::Store;
 use super::allowed::ensure_allowed;
+use super::detour::{Signed, as_signed};
 use super::object::timestamp;
 use super::refusal::{Answer, Refusal, refuse};
 use crate::problem::Problem;
@@ -52,7 +53,8 @@ impl S3Auth for Api {
 #[async_trait]
 impl S3Access for Api {
     async fn check(&self, call: &mut S3AccessContext<'_>) -> S3Result<()> {
-        self.0.account(call.credentials())?;
+        let signed = call.extensions_mut().get::<Signed>().and_then(|it| it.credentials.clone());
+        self.0.account(signed.as_ref().or(call.credentials()))?;
         Ok(ensure_allowed(call.s3_op().name(), call.method(), call.uri(), call.headers())?)
     }
 }
@@ -66,11 +68,11 @@ impl NameValidation for Api {
 #[async_trait]
 impl S3 for Api {
     async fn put_object(&self, request: S3Request<PutObjectInput>) -> Reply<PutObjectOutput> {
-        Ok(self.0.put(request).await?)
+        Ok(self.0.put(as_signed(request, |_| None)).await?)
     }
 
     async fn copy_object(&self, request: S3Request<CopyObjectInput>) -> Reply<CopyObjectOutput> {
-        Ok(self.0.copy(request).await?)
+        Ok(self.0.copy(as_signed(request, |it| Some(&mut it.copy_source))).await?)
     }
 
     async fn delete_object(
@@ -110,7 +112,7 @@ impl S3 for Api {
         &self,
         request: S3Request<CreateMultipartUploadInput>,
     ) -> Reply<CreateMultipartUploadOutput> {
-        Ok(self.0.begin(request).await?)
+        Ok(self.0.begin(as_signed(request, |_| None)).await?)
     }
 
     async fn upload_part(&self, request: S3Request<UploadPartInput>) -> Reply<UploadPartOutput> {
@@ -121,7 +123,7 @@ impl S3 for Api {
         &self,
         request: S3Request<UploadPartCopyInput>,
     ) -> Reply<UploadPartCopyOutput> {
-        Ok(self.0.copy_part(request).await?)
+        Ok(self.0.copy_part(as_signed(request, |it| Some(&mut it.copy_source))).await?)
     }
 
     async fn complete_multipart_upload(

@@ -15,6 +15,7 @@ mod commit;
 mod complete;
 mod dates;
 mod deletions;
+mod detour;
 mod digest;
 mod intake;
 mod keys;
@@ -188,6 +189,12 @@ pub(crate) fn add(
         budget: Budget::new(config.buffer_mib.div_ceil(4)),
         spool,
     });
+    let mut service = service(&store);
+    service.set_route(detour::Detour(self::service(&store).build()));
+    Ok(router.layer(middleware::from_fn_with_state((store, service.build()), dispatch)))
+}
+
+fn service(store: &Arc<Store>) -> S3ServiceBuilder {
     let mut limits = S3Config::default();
     limits.xml_max_body_size = MOST_XML_BYTES;
     let mut service = S3ServiceBuilder::new(api::Api(store.clone()));
@@ -195,7 +202,7 @@ pub(crate) fn add(
     service.set_access(api::Api(store.clone()));
     service.set_validation(api::Api(store.clone()));
     service.set_config(Arc::new(StaticConfigProvider::new(limits.into())));
-    Ok(router.layer(middleware::from_fn_with_state((store, service.build()), dispatch)))
+    service
 }
 
 /// To a program whose keys have been ended, a 404 would say that its objects are gone.

@@ -77,7 +77,7 @@ pub(super) fn screen(request: &mut Parts) -> Answer<()> {
         if !is_v2 && Checksum::is_of_nothing(name.as_str(), text) {
             continue;
         }
-        let value = HeaderValue::from_str(text)
+        let value = HeaderValue::from_bytes(text.as_bytes())
             .map_err(|_| refuse!(InvalidArgument, "{name} has a control character"))?;
         if *headers.entry(&name).or_insert(value.clone()) != value && name != header::CONTENT_TYPE {
             return Err(refuse!(InvalidArgument, "{name} is given twice, with different values"));
