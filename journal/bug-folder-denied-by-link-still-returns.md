@@ -24,7 +24,7 @@ Such a line has no path to go by. So without a history it spared the changed fol
 Our first version missed a bag whose `data` had got a file, as a test of it found. So an entry with most of the bytes is now compared in the same way.
 We rejected any shared entry as the sign, as every bag has the same `bagit.txt`, and a stranger's folder is made to share entries.
 
-**Tests.** `a_denied_folder_that_has_got_a_file_stays_denied_although_no_version_shows_it`, `a_strangers_folder_with_a_file_of_his_own_is_no_earlier_state`.
+**Tests.** `a_denied_folder_that_has_got_a_file_stays_denied_although_no_version_shows_it`, `a_strangers_folder_with_a_file_of_his_own_is_no_earlier_state`, and `a_denied_bag_whose_data_has_got_a_file_stays_denied_and_no_other_bag_is`, which gets 200 for the letter with our first version.
 
 **Cost.** One more walk of the collection's folders that are large enough. What the line shares with a collection that is a link gives 503 meanwhile. A stranger's folder that only selects or replaces a few of one folder's files gets the rest of them denied there, even after a passing outage, until its line is lifted.
 

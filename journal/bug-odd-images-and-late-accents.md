@@ -12,7 +12,7 @@
 Leaving the label out whenever a text begins in ASCII would be simpler, but browsers would then misread late accents in UTF-8, which are commoner.
 
 **Tests.** `so_it_has_with_late_exif_fields_and_with_the_oldest_bmp_header`, `a_jpeg_with_fill_bytes_has_a_canvas`, `a_text_whose_first_accent_comes_late_is_not_labelled_with_a_wrong_encoding`, `a_text_names_no_encoding_while_the_part_that_may_show_it_is_unavailable`.
-The JPEG's test had a frame header that was cut short, which no decoder takes. It now has a whole one.
+Each was seen to fail without its fix. The JPEG's test had a frame header that was cut short, which no decoder takes. It now has a whole one.
 
 **Cost.** One more block is read for late Exif fields, and up to 512 KiB of a JPEG that is damaged or has fill bytes. There is one more library.
 The first request for a text that begins in ASCII, even a `HEAD`, reads up to 1 MiB before its headers, for up to 5 s. If that shows no encoding and the text is longer, the label names none. A browser may then misread a UTF-8 text that it got right before.
