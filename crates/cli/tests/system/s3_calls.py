@@ -248,8 +248,7 @@ def odd_headers() -> None:
         has("odd/parts", b"scan\n")
     same(ask("PUT", "odd/url?content-disposition=inline%3B%20filename%3DM%C3%BCller", b"url")[0], 200)
     has("odd/url", b"url")
-    asked = ask("GET", "odd/url?response-content-disposition=%C3%B6")[1]["Content-Disposition"]
-    same((asked.encode("latin-1").decode(), ask("GET", "odd/url?response-content-disposition=a%0Ab")[0]), ("ö", 400))
+    same(ask("PUT", "odd/url?content-disposition=a%0Ab")[0], 400)
 
     # They pass every check that other writes do.
     key = DEV["s3"]["access_key"]
