@@ -29,7 +29,7 @@ impl Reader {
 
 pub fn run(file: &[u8]) {
     let link = FileLink { bytes: file.len() as u64, top: Vec::new() };
-    let label = media::Labels::new().of(&link, None, file);
+    let label = media::labelled(media::kind(None, file), file);
     assert!(label.bytes().all(|byte| matches!(byte, b' '..=b'~')), "{label:?} fits no header");
     if label.starts_with("image/") {
         let (sizes, reader) = (dimensions::Sizes::new(), Reader(Bytes::copy_from_slice(file)));
