@@ -267,7 +267,7 @@ impl Purge {
             },
             disowned,
             is_thorough: true,
-            patience: None,
+            ..Seeking::default()
         };
         let mut sparing = Sparing {
             kept: withdrawals.spare.clone(),
