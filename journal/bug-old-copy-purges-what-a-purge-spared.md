@@ -30,4 +30,7 @@ The folder learned nothing if `announce --lift` ran on another machine. An indep
 
 **Cost.** One `withdraw --again` before the next purge, if such a notice is announced from elsewhere or delivered by a later command.
 
-**What is left.** A backup of 0.4.0 that has signed only with 0.4.0 has no revision to compare. A backup also passes if it had no takedown when it signed, or if its lifted notice is announced once more from the folder. `nor_does_one_that_had_no_takedown_when_it_signed_that_notice` is expected to fail.
+**Two more cases.** A backup still passed if it had no takedown when it signed, or if it later announced any notice itself. The doubt is now also noted for each offline revocation or change of key, as only those can outrank another copy's takedown.
+It names the notice that the folder had before, and `announce` ends it only if the network has none later than that (`nor_does_one_that_had_no_takedown_when_it_signed_that_notice`, `nor_does_one_that_has_since_announced_a_notice_itself`). The cost is the same, for more folders.
+
+**What is left.** A backup in which only 0.4.0 has signed has no revision to compare. To doubt every such folder would cost each upgraded archive a refusal that it cannot check, and was not done. `a_backup_in_which_only_an_earlier_release_has_signed_purges_nothing` is expected to fail.

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use sectionstore_node::Store;
 use sectionstore_protocol::disk::Identity;
 use sectionstore_protocol::history::Section;
-use sectionstore_protocol::notice::{List, SecondKey, StewardKey, StewardNotice, Versions};
+use sectionstore_protocol::notice::{List, SecondKey, Serial, StewardKey, StewardNotice, Versions};
 use sectionstore_protocol::{
     Genesis, Grant, Invite, Name, Network, Notices, Peer, Prefix, PublicKey, Reach, SecretKey,
     Ticket, Zone, codec,
@@ -459,8 +459,14 @@ impl Steward {
     }
 }
 
-/// Tells the steward's folder that the notices of its `file` are `delivered`. A file that lies elsewhere has none.
-pub fn note_delivery(file: &Path, delivered: &Notices, has_lifted: bool) -> Result<()> {
+/// Tells the steward's folder that the notices of its `file` are `delivered`, and which steward's notice they have
+/// `replaced`. A file that lies elsewhere has no folder.
+pub fn note_delivery(
+    file: &Path,
+    delivered: &Notices,
+    replaced: Serial,
+    has_lifted: bool,
+) -> Result<()> {
     let dir = sectionstore_os::folder_of(file);
     if !file.ends_with(NOTICE_FILE) || Steward::open(dir).is_err() {
         return Ok(());
@@ -478,7 +484,7 @@ pub fn note_delivery(file: &Path, delivered: &Notices, has_lifted: bool) -> Resu
         withdrawals.may_lack_spares = true;
         withdrawals.save(dir)?;
     } else if let Ok(mut withdrawals) = Withdrawals::load(dir)
-        && std::mem::take(&mut withdrawals.may_be_lifted)
+        && withdrawals.offline_since.take_if(|since| replaced <= *since).is_some()
     {
         withdrawals.save(dir)?;
     }

@@ -251,7 +251,7 @@ impl ReplaceKey {
             "nothing is replaced yet: check that this is the newest ledger, and add --yes"
         );
         undone.iter().try_for_each(|undone| undone.refuse(self.announcement.lift))?;
-        Withdrawals::note_doubt(&steward.dir, &own, theirs)?;
+        Withdrawals::note_doubt(steward, &own, theirs)?;
         // The key first: a notice that names a key which was never stored would need another replacement.
         secret::replace(&steward.dir.join(KEY_FILE), &codec::to_word(KEY_WORD, &steward.key))
     }

@@ -384,7 +384,7 @@ fn ensure_in_step(steward: &Steward, withdrawals: &Withdrawals, theirs: &Notices
              newest copy. If that is lost, run `steward withdraw --again` with each --spare that it may lack"
     );
     ensure!(
-        !withdrawals.may_be_lifted,
+        withdrawals.offline_since.is_none(),
         "nothing is purged, as this folder has signed offline, and cannot tell whether a newer copy's notice was \
          lifted for that: run `steward withdraw --again`, with each --spare that another copy may have been given"
     );

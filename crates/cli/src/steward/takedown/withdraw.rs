@@ -98,7 +98,7 @@ impl Withdraw {
             && (withdrawals.may_lack_spares
                 || withdrawals.may_be_behind(&theirs)
                 || withdrawals.is_behind(&steward.notices));
-        withdrawals.may_be_lifted &= !self.action.again;
+        withdrawals.offline_since.take_if(|_| self.action.again);
         let mut of_others = Vec::from_iter(self.meet_undos(&mut withdrawals, &theirs));
         let recorded = withdrawals.withdrawn();
         let kept = self.kept_manifests(client, &takedowns);

@@ -12,7 +12,7 @@ use std::time::SystemTime;
 use anyhow::{Context, Result};
 use sectionstore_client::cover::{Cover, TakedownLine, Target};
 use sectionstore_client::{Link, NetworkCover, Root};
-use sectionstore_protocol::notice::List;
+use sectionstore_protocol::notice::{List, Serial};
 use sectionstore_protocol::{Address, Notices, PublicKey};
 use serde::{Deserialize, Serialize};
 
@@ -44,10 +44,10 @@ pub struct Withdrawals {
     /// Whether it has been behind, and the steward has not yet said by `withdraw --again` that `spare` is whole.
     #[serde(default)]
     pub may_lack_spares: bool,
-    /// Whether the folder has signed a steward's notice offline, and has not seen that delivered without `--lift`.
-    /// Another machine may have lifted it over a newer copy's.
+    /// The steward's notice after which the folder has signed offline, until it has itself delivered that without
+    /// `--lift`. Another machine may have lifted it over a newer copy's.
     #[serde(default)]
-    pub may_be_lifted: bool,
+    pub offline_since: Option<Serial>,
     /// Every link that a command has been asked to spare, and that has not been withdrawn by itself since.
     #[serde(default)]
     pub spare: Vec<Link>,
@@ -215,9 +215,10 @@ impl Withdrawals {
             || self.revision > 0 && theirs.steward().revision == 0 && has_takedowns(theirs)
     }
 
-    /// Notes in `dir` that it [may lack spares](Self::may_lack_spares), if a notice that follows its `own` is about to
-    /// hide that. `theirs` are the network's, or blank if it signs offline.
-    pub fn note_doubt(dir: &Path, own: &Notices, theirs: &Notices) -> Result<()> {
+    /// Notes in the `steward`'s folder that it [may lack spares](Self::may_lack_spares), if the notice that now follows
+    /// its `own` is about to hide that. `theirs` are the network's, or blank if it signs offline.
+    pub fn note_doubt(steward: &Steward, own: &Notices, theirs: &Notices) -> Result<()> {
+        let Steward { dir, notices, .. } = steward;
         let [revision, later] = [own, theirs].map(|it| it.steward().revision);
         let is_in_doubt = if *theirs == Notices::default() {
             revision == 0 && has_takedowns(own)
@@ -225,12 +226,15 @@ impl Withdrawals {
             let is_overruled = theirs.versions().steward > own.versions().steward;
             Self::revision_over(own, theirs) > revision || is_overruled && later != revision
         };
-        let may_be_lifted = *theirs == Notices::default() && has_takedowns(own);
+        // A slight change outranks no other copy's takedown, and every new network begins with some.
+        let may_be_lifted =
+            *theirs == Notices::default() && (has_takedowns(own) || !notices.differs_slightly(own));
         // A record that cannot be read purges nothing.
         match (is_in_doubt || may_be_lifted).then(|| Self::load(dir)) {
             Some(Ok(mut stored)) => {
                 stored.may_lack_spares |= is_in_doubt;
-                stored.may_be_lifted |= may_be_lifted;
+                stored.offline_since =
+                    stored.offline_since.or(may_be_lifted.then(|| own.versions().steward));
                 stored.save(dir)
             }
             _ => Ok(()),

@@ -162,9 +162,8 @@ fn a_backup_whose_notice_is_lifted_into_place_on_another_machine_purges_nothing(
     archive.steward("purge 1 --dir backup").unwrap();
 }
 
-#[test]
-#[should_panic(expected = "the backup passes for the newest")]
-fn nor_does_one_that_had_no_takedown_when_it_signed_that_notice() {
+/// A backup with one withdrawal, from after its offline notice was lifted over a `--spare`.
+fn lifted_before_its_first_takedown() -> Archive {
     let archive = Archive::new(&["one", "two"]).unwrap();
     let script = "cp -aL steward backup
         sectionstore steward withdraw --again --spare $(echo deed | sectionstore put -) --yes
@@ -174,7 +173,43 @@ fn nor_does_one_that_had_no_takedown_when_it_signed_that_notice() {
         cp backup/notice .; sectionstore steward announce notice --lift
         sectionstore steward withdraw $(echo junk | sectionstore put -) --yes --dir backup";
     archive.shell.script(script).unwrap();
-    assert!(archive.steward("purge 1 --dir backup").is_err(), "the backup passes for the newest");
+    archive
+}
+
+#[test]
+fn nor_does_one_that_had_no_takedown_when_it_signed_that_notice() {
+    let archive = lifted_before_its_first_takedown();
+    archive.shell.refuses("steward purge 1 --yes --dir backup", "has signed offline");
+    archive.steward("withdraw --again --dir backup").unwrap();
+    archive.steward("purge 1 --dir backup").unwrap();
+}
+
+#[test]
+fn nor_does_one_that_has_since_announced_a_notice_itself() -> Result<()> {
+    let archive = lifted_before_its_first_takedown();
+    archive.shell.run("steward announce backup/notice")?;
+    archive.shell.refuses("steward purge 1 --yes --dir backup", "has signed offline");
+    archive.shell.script(
+        "sectionstore steward grant --dir backup > three.grant
+         env -u SECTIONSTORE_TICKET sectionstore steward revoke three.grant --yes --dir backup
+         sectionstore steward announce backup/notice",
+    )?;
+    archive.shell.refuses("steward purge 1 --yes --dir backup", "has signed offline");
+    Ok(())
+}
+
+/// Open: journal/bug-old-copy-purges-what-a-purge-spared.md. 0.4.0 counts no revisions, so a backup whose notice it has
+/// put in place is exactly the folder that would be the newest, had no other copy spared anything.
+#[test]
+#[should_panic(expected = "the backup passes for the newest")]
+fn a_backup_in_which_only_an_earlier_release_has_signed_purges_nothing() {
+    let archive = signed_by_an_earlier_release().unwrap();
+    let path = archive.shell.path("steward/withdrawals.json");
+    let mut file: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    file["revision"] = 0.into();
+    std::fs::write(&path, file.to_string()).unwrap();
+    assert!(archive.steward("purge 1").is_err(), "the backup passes for the newest");
 }
 
 #[test]
