@@ -75,7 +75,14 @@ pub(crate) fn fold(text: &str) -> String {
     if text.is_ascii() {
         return text.to_ascii_lowercase();
     }
-    text.nfd().filter(|c| !is_combining_mark(*c)).flat_map(char::to_lowercase).collect()
+    // The scripts from India to Cambodia write their vowels as marks.
+    let is_vowel = |c: char| {
+        matches!(c, '\u{900}'..='\u{109f}' | '\u{1780}'..='\u{17ff}') && c.is_alphabetic()
+    };
+    text.nfd()
+        .filter(|c| !is_combining_mark(*c) || is_vowel(*c))
+        .flat_map(char::to_lowercase)
+        .collect()
 }
 
 #[test]

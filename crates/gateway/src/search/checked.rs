@@ -25,7 +25,7 @@ use tantivy::{Directory, HasLen};
 /// Two of the blocks in which texts are stored. Their checksums take 128 MB for each TB.
 const BLOCK_BYTES: usize = 32 << 10;
 /// Goes into the seals. Change it when a text comes to give other words, and older indexes are made anew.
-const FORMAT: &str = "index 3";
+const FORMAT: &str = "index 4";
 
 #[derive(Clone, Debug)]
 pub(super) struct Checked {

@@ -60,6 +60,34 @@ async fn a_word_is_found_whatever_markup_is_in_it_or_around_it() {
 }
 
 #[tokio::test]
+async fn an_xml_element_is_markup_whatever_letter_its_name_begins_with() {
+    let files = [
+        ("a.xml", "<r><Имя>Иван</Имя> <Фамилия источник='Петров'>Иванов</Фамилия></r>"),
+        ("b.xml", "<r><Überschrift>Иван</Überschrift>Иванов<_Петров/></r>"),
+        ("c.xml", "<r><![CDATA[<Иван Иванов>]]><Éditeur a='Петров'/></r>"),
+    ];
+    finds_all(&files, "\"Иван Иванов\"").await;
+    let site = Site::new(8, 64).await;
+    let top = format!("/a/{}/", site.folder(&files).await);
+    for word in ["Петров", "Фамилия", "editeur"] {
+        assert_eq!(site.paths(&top, word).await, [""; 0], "{word}");
+    }
+}
+
+#[tokio::test]
+async fn the_vowels_of_indian_scripts_and_thai_are_no_accents() {
+    let words = ["राम", "रोम", "कोमल", "कमला", "কুল", "কলা", "மலை", "மாலை", "ดี", "ดู"];
+    let files = Vec::from_iter(words.iter().enumerate().map(|(n, it)| (format!("{n}.txt"), it)));
+    let site = Site::new(8, 64).await;
+    let top = format!("/a/{}/", site.folder(&files).await);
+    for (name, word) in &files {
+        assert_eq!(site.paths(&top, word).await, [&**name], "{word}");
+    }
+    // A nukta, and the points of Hebrew and Arabic, are often left out.
+    finds_all(&[("a.txt", "ज़मीन שָׁלוֹם كَتَبَ")], "जमीन שלום كتب").await;
+}
+
+#[tokio::test]
 async fn a_text_is_searched_whatever_its_first_letters_and_its_extension() {
     let starts = ["GIFT OF", "BMD", "BC", "MAC DONALD", "MZ", "COUNCIL WEBPAGES", "No %PDF"];
     finds_all(&starts.map(|it| (it, format!("{it} on the quay\r\n\x1a"))), "quay").await;
@@ -140,12 +168,14 @@ async fn a_text_that_cannot_be_read_whole_makes_searches_of_its_folder_incomplet
         ("a/long.txt", vec![b'a'; 17 * MIB]),
         ("b/wide.txt", b"q\0u\0a\0y\0".into()),
         ("c/own.xml", b"<!DOCTYPE a [<!ENTITY q 'quay'>]><a>&q;</a>".into()),
+        ("e/dtd.xml", b"<!DOCTYPE a SYSTEM 'a.dtd'><a>&q;</a>".into()),
+        ("d/known.xml", b"<!DOCTYPE a SYSTEM 'a.dtd'><a>M&uuml;ller &amp;c;</a>".into()),
         ("d/._cut.xml", b"\0\x05\x16\x07\0\x02\0\0Mac OS X".into()),
         ("d/cut.xml", [&b"<a>quay "[..], &[0; 1000]].concat()),
     ];
     let top = site.rolls(&site.folder(&files).await);
     assert_eq!(site.paths(&format!("{top}d/"), "quay").await, ["cut.xml"]);
-    for folder in ["a", "b", "c"] {
+    for folder in ["a", "b", "c", "e"] {
         assert_eq!(site.search(&format!("{top}{folder}/"), "quay").await["complete"], false);
     }
 }

@@ -3,6 +3,7 @@
 //! One tokenizer for HTML reads it all. It takes any bytes, so a file that is not well formed still gives its words.
 //! It is asked for no tokens, as it would queue one for each control byte, and keep every attribute of a tag.
 
+use std::borrow::Cow;
 use std::convert::Infallible;
 
 use html5gum::emitters::callback::{Callback, CallbackEmitter, CallbackEvent};
@@ -27,9 +28,29 @@ fn has(list: &str, name: &str) -> bool {
 }
 
 pub(super) fn read(markup: &str, is_html: bool, words: &mut Words) {
+    let markup = if is_html { markup.into() } else { with_ascii_tags(markup) };
     let reader = Reader { words, is_html, state: ReaderState::default() };
     let Ok(()) =
-        Tokenizer::new_with_emitter(markup, Dialect(CallbackEmitter::new(reader))).finish();
+        Tokenizer::new_with_emitter(&*markup, Dialect(CallbackEmitter::new(reader))).finish();
+}
+
+/// The tokenizer opens a tag only at an ASCII letter. So any other name gets a namespace, which [`local`] drops.
+fn with_ascii_tags(xml: &str) -> Cow<'_, str> {
+    let (mut changed, mut copied, mut text_until) = (String::new(), 0, 0);
+    for (at, _) in xml.match_indices('<') {
+        let (rest, is_text) = (&xml[at + 1..], at < text_until);
+        let name = rest.strip_prefix('/').unwrap_or(rest);
+        if !is_text && rest.starts_with("![CDATA[") {
+            text_until = at + rest.find("]]>").unwrap_or(rest.len());
+        } else if !is_text
+            && name.starts_with(|c: char| c == '_' || !c.is_ascii() && c.is_alphabetic())
+        {
+            let start = xml.len() - name.len();
+            changed.extend([&xml[copied..start], "x:"]);
+            copied = start;
+        }
+    }
+    if copied == 0 { xml.into() } else { (changed + &xml[copied..]).into() }
 }
 
 /// Tells the tokenizer where XML and HTML differ.

@@ -6,6 +6,8 @@
 mod markup;
 pub(super) mod unsure;
 
+use std::collections::HashSet;
+
 use bytes::Bytes;
 use unicode_normalization::char::is_combining_mark;
 
@@ -161,18 +163,25 @@ impl Format {
             Self::Html | Self::Xml => markup::read(text, matches!(self, Self::Html), &mut words),
             Self::Json => words.push(&unescape(text)),
         }
+        let may_have_entities =
+            text.contains("<!ENTITY") || matches!(self, Self::Xml) && text.contains("<!DOCTYPE");
         if text.trim_end_matches('\0').contains('\0') {
             words.doubt = Some("it has zero bytes, as UTF-16 without a byte order mark does");
-        } else if text.contains("<!ENTITY") && has_entity(&words.shown.text) {
+        } else if may_have_entities && has_unknown_entity(text, &words.shown.text) {
             words.doubt = Some("it uses entities of its own");
         }
         words
     }
 }
 
-fn has_entity(text: &str) -> bool {
-    let mut names = text.split('&').skip(1).filter_map(|rest| Some(rest.split_once(';')?.0));
-    names.any(|name| !name.is_empty() && !name.contains(' '))
+/// Whether an entity in `source` is `shown` as it stands. `&amp;c;` only looks like one once it is shown.
+fn has_unknown_entity(source: &str, shown: &str) -> bool {
+    fn entities(text: &str) -> impl Iterator<Item = &str> {
+        let names = text.split('&').skip(1).filter_map(|rest| Some(rest.split_once(';')?.0));
+        names.filter(|name| !name.is_empty() && !name.contains(' '))
+    }
+    let shown: HashSet<_> = entities(shown).collect();
+    !shown.is_empty() && entities(source).any(|name| shown.contains(name))
 }
 
 /// Many programs write `ü` as `\u00fc`. All that stands between two quotes is taken for a string, so that a stray
