@@ -111,6 +111,11 @@ fn a_keys_time_goes_neither_back_nor_ahead_and_a_race_undoes_no_write() -> Resul
 }
 
 #[test]
+fn rclone_fails_for_a_file_that_cannot_be_read_and_empties_no_folder() -> Result<()> {
+    python("s3_faults.py", "lost_file")
+}
+
+#[test]
 fn rot_loss_and_an_outage_get_errors_that_programs_can_read_in_time() -> Result<()> {
     python("s3_faults.py", "rotten_note lost_source outage")
 }

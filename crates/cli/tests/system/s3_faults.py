@@ -103,17 +103,32 @@ def rotten_note() -> None:
         same(outcome(once(url).complete_multipart_upload, **completion), "400 InvalidPart")
 
 
-def lost_source() -> None:
-    body = os.urandom(1000)
-    ONE.put_object(**at("lost"), Body=body)
-    ONE.put_object(**at("target"), Body=b"kept")
-
+def lose(body: bytes) -> None:
     def copies() -> list[Path]:
         return [it for it in Path(os.environ["DEV"]).glob("nodes/*/chunks/**/*") if it.is_file() and body in it.read_bytes()]
 
     until(lambda: len(copies()) == 5)
     for copy in copies():
         copy.unlink()
+
+
+def lost_file() -> None:
+    # No search would read a scan into a gateway's cache.
+    body = os.urandom(1000)
+    Path("scan.tif").write_bytes(body)
+    shell("sectionstore put scan.tif --into sample/box/ --no-wait; mkdir mine; touch mine/notes")
+    lose(body)
+    for call in ["copy :s3:sample/box/scan.tif out", "cat :s3:sample/box/scan.tif", "sync :s3:sample/box/scan.tif mine"]:
+        said = shell(f"rclone {call} --low-level-retries 1 --retries 1 2>&1 || echo failed")
+        assert said.endswith("failed") and "is a file, and no folder" in said, said
+    same((os.listdir("mine"), listed("box/scan.tif/"), shell("rclone lsf :s3:sample/box/none")), (["notes"], [], ""))
+
+
+def lost_source() -> None:
+    body = os.urandom(1000)
+    ONE.put_object(**at("lost"), Body=body)
+    ONE.put_object(**at("target"), Body=b"kept")
+    lose(body)
     assert outcome(once(URLS[1]).copy_object, **at("target"), CopySource=at("lost")).startswith("5")
     same(read("target"), b"kept")
 
@@ -131,8 +146,11 @@ def outage() -> None:
         os.kill(node["pid"], signal.SIGSTOP)
     try:
         reads = ThreadPoolExecutor().map(waited, ["late", "late?tagging", "?list-type=2"])
+        keys = {"Bucket": "sample", "Delete": {"Objects": [{"Key": "target"}]}}
+        batch = ThreadPoolExecutor().submit(outcome, once(URLS[1]).delete_objects, **keys)
         said = ask("POST", f"late?uploadId={upload['UploadId']}", parts.encode(), {"Content-Type": "text/xml"})[2]
         same((ElementTree.fromstring(said).tag, list(reads)), ("Error", [(503, True)] * 3))
+        same(batch.result()[:3], "503")
     finally:
         for node in DEV["nodes"]:
             os.kill(node["pid"], signal.SIGCONT)

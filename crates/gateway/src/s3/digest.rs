@@ -40,6 +40,10 @@ impl Digests {
     }
 }
 
+pub(super) fn is_rclone(request: &HeaderMap) -> bool {
+    request.get(header::USER_AGENT).is_some_and(|agent| agent.as_bytes().starts_with(b"rclone"))
+}
+
 impl Store {
     /// The header that tells the sender of `request` the MD5. Only a HEAD `may_read` the file for it.
     pub(super) async fn md5_header(
@@ -48,12 +52,9 @@ impl Store {
         (reader, link): (&Reader, &Link),
         record: &Record,
     ) -> Answer<Option<(&'static str, HeaderValue)>> {
-        let agent = request.get(header::USER_AGENT).map(HeaderValue::as_bytes);
-        let (name, text): (_, fn(&[u8]) -> String) = match agent {
+        let (name, text): (_, fn(&[u8]) -> String) = match request.get(header::USER_AGENT) {
             _ if !record.etag.contains('-') => return Ok(None),
-            Some(agent) if agent.starts_with(b"rclone") => {
-                ("x-amz-meta-md5chksum", |md5| BASE64.encode(md5))
-            }
+            Some(_) if is_rclone(request) => ("x-amz-meta-md5chksum", |md5| BASE64.encode(md5)),
             // s3cmd does not name itself.
             None => ("x-amz-meta-s3cmd-attrs", |md5| format!("md5:{}", HEXLOWER.encode(md5))),
             Some(_) => return Ok(None),

@@ -2,6 +2,7 @@
 
 use std::future::ready;
 
+use axum::http::HeaderMap;
 use data_encoding::BASE64URL_NOPAD;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use s3s::dto::*;
@@ -9,10 +10,12 @@ use s3s::{S3Request, S3Response};
 use sectionstore_client::{Link, escape};
 
 use super::Store;
+use super::digest::is_rclone;
 use super::keys::{Keys, Selection};
 use super::object::{self, timestamp};
 use super::refusal::{Answer, refuse};
 use super::snapshot::Snapshot;
+use crate::deny::Admitted;
 
 /// In any one listing.
 const MOST_KEYS: i32 = 1000;
@@ -63,7 +66,8 @@ impl Store {
             [prefix, delimiter, marker].map(Option::unwrap_or_default);
         let selection = Selection { prefix: &prefix, delimiter: &delimiter, after: &marker };
         let encoding = Encoding::new(encoding_type.as_ref())?;
-        let page = self.page(&bucket, selection, limit(max_keys)?, encoding).await?;
+        let page =
+            self.page((&request.headers, &bucket), selection, limit(max_keys)?, encoding).await?;
         Ok(S3Response::new(ListObjectsOutput {
             name: Some(bucket),
             // As S3 has it: programs decode this one only in the second kind of listing.
@@ -98,7 +102,9 @@ impl Store {
         })?;
         let selection = Selection { prefix: &prefix, delimiter: &delimiter, after: &after };
         let encoding = Encoding::new(input.encoding_type.as_ref())?;
-        let page = self.page(&input.bucket, selection, limit(input.max_keys)?, encoding).await?;
+        let page = self
+            .page((&request.headers, &input.bucket), selection, limit(input.max_keys)?, encoding)
+            .await?;
         Ok(S3Response::new(ListObjectsV2Output {
             name: Some(input.bucket),
             prefix: Some(encoding.of(prefix)),
@@ -118,18 +124,22 @@ impl Store {
 
     async fn page(
         &self,
-        bucket: &str,
+        (request, bucket): (&HeaderMap, &str),
         selection: Selection<'_>,
         most: usize,
         encoding: Encoding,
     ) -> Answer<Page> {
         let _lease = self.shared.budget.lease(most as u64 * BYTES_PER_KEY).await?;
         let snapshot = &self.snapshot(bucket).await?;
+        let folder = selection.prefix.strip_suffix('/');
         let keys = stream::try_unfold(Keys::new(snapshot, selection), |mut keys| async move {
             Ok(keys.next().await?.map(|(key, link)| (describe(snapshot, key, link), keys)))
         });
         let rows = keys.try_buffered(RECORDS_AT_ONCE).try_filter_map(|row| ready(Ok(row)));
         let mut rows: Vec<_> = rows.take(most + 1).boxed().try_collect().await?;
+        if let Some(path) = folder.filter(|_| rows.is_empty() && is_rclone(request)) {
+            Box::pin(ensure_no_file(snapshot, path)).await?;
+        }
         let mut page = Page::default();
         if rows.len() > most {
             rows.pop();
@@ -143,6 +153,19 @@ impl Store {
             }
         }
         Ok(page)
+    }
+}
+
+/// rclone takes a file whose `HEAD` has failed for a folder. If that were empty, it would copy nothing and succeed,
+/// and a sync would empty its target.
+async fn ensure_no_file(snapshot: &Snapshot<'_>, path: &str) -> Answer<()> {
+    match snapshot.object(path).await {
+        Ok((Admitted { link: Link::File(_), .. }, _)) => Err(refuse!(
+            InvalidRequest,
+            "{path:?} is a file, and no folder: if it could not be read just now, run this again"
+        )),
+        Err(refusal) if refusal.may_pass() => Err(refusal),
+        _ => Ok(()),
     }
 }
 

@@ -15,7 +15,7 @@ use super::commit::Writer;
 use super::intake::{self, Claims, WINDOW_CHUNKS};
 use super::object::{self, Key, Record, timestamp};
 use super::read::{Conditions, only_newest};
-use super::refusal::{Answer, refuse};
+use super::refusal::{Answer, Refusal, refuse};
 use crate::deny::Admitted;
 
 /// How often a change of metadata begins anew, when the key's bytes have changed under it.
@@ -168,6 +168,13 @@ impl Store {
             delete(writer, &object.key, if_match.map(ETagCondition::ETag)).await
         }))
         .await;
+        // Few programs look for errors in a 200, and none tries again for them. Deletions can be repeated.
+        let is_passing = |it: &&Refusal| {
+            it.status.or(it.code.status_code()).is_some_and(|status| status.is_server_error())
+        };
+        if let Some(refusal) = answers.iter().filter_map(|it| it.as_ref().err()).find(is_passing) {
+            return Err(refusal.clone());
+        }
         let (mut deleted, mut errors) = (Vec::new(), Vec::new());
         for (ObjectIdentifier { key, version_id, .. }, answer) in objects.into_iter().zip(answers) {
             match answer {
