@@ -14,3 +14,5 @@
 
 **What stays.** That one folder's page and listing outside S3 still give 451. They name each denied entry, and have no way yet to say that names are missing. No fix has been tried.
 Expected to fail: `a_large_denied_folder_lists_the_file_that_has_been_corrected`.
+
+Passing over the page there too would be a small change, but a listing would then look whole although it is not, which is worse than a refusal. A safe fix needs a sign for missing names in the page, the HTML and the JSON.

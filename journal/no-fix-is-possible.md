@@ -31,7 +31,7 @@ Paths are under `crates/`.
 | [S20, both checkpoint keys](bug-stolen-keys-and-many-sources.md#why-no-fix-is-possible) | The new party has nothing recent to trust but those keys, and reaches only the thief's nodes. It does not rule out an anchor in a fresh ticket. |
 | [S20, a captured section](bug-stolen-keys-and-many-sources.md#why-no-fix-is-possible) | No membership changes without a quorum of the sitting elders. Whatever overrides them is a re-founding. |
 | [W10](bug-nodes-serve-what-is-taken-down.md#why-no-fix-is-possible) | A section without a quorum must serve its bytes, which a lease would end. A node without the list cannot know which copy to delete. |
-| [Comments](edited-files.md#decisions) | An honest comment such as `# Lifted: URL` must deny nothing, and an appended line gives the same file. The gateway does see the doubt (`gateway/src/deny/list.rs:95`), so to deny there is a small change, but it would refuse records that staff mean to serve. |
+| [Comments](edited-files.md#decisions) | An honest comment such as `# Lifted: URL` must deny nothing, and an appended line gives the same file. The gateway does see the doubt (`gateway/src/deny/list.rs`), so to deny there is a small change, but it would refuse records that staff mean to serve. |
 | [Earlier states of a folder](s3.md#limits) | A thief signs with the honest grant, and a purge must spare what other versions use. The default keeps the data, and the steward's option supplies what the network cannot know. |
 | [Old elders after a re-founding](bug-refound-after-a-merge.md) | A quorum takes writes with nobody's leave, and a re-founding needs no word from the absent. A lease from outside would end it, but make safety depend on clocks and every write on whoever renews it. |
 | [`rclone check`](bug-mirrors-and-resumed-downloads.md#rclones-mirror) | rclone's HTTP backend has no hashes, which was taken from the journal and not from rclone's source. It says nothing of S3, where the gateway gives MD5s. |
