@@ -40,7 +40,7 @@ pub struct Census {
 pub async fn absent(client: &Client, section: &Section) -> BTreeSet<Address> {
     let mut pages = Pages::new(client, std::slice::from_ref(section));
     let past = Past::read(client.network(), section, async |last| pages.until(last).await).await;
-    let mut absent = &past.silent - &past.expelled;
+    let mut absent = &past.silent() - &past.expelled;
     absent.retain(|it| section.prefix().covers(it) && !section.members.contains_key(it));
     absent
 }

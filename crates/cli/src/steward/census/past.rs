@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use sectionstore_protocol::admission::Invitation;
 use sectionstore_protocol::history::{
-    Change, Entry, Header, Intent, Member, Observation, Section, State,
+    Change, Entry, Generation, Header, Intent, Member, Observation, Section, State,
 };
 use sectionstore_protocol::node::KEEP_ENTRIES;
 use sectionstore_protocol::{Address, Hash, Name, Network, PublicKey, Stamp};
@@ -29,8 +29,8 @@ pub struct Past {
     pub invites: BTreeMap<Address, Invitation>,
     /// Those who have gone, and are in neither of the above. A removal shows only the address.
     pub gone: BTreeSet<Address>,
-    /// Those who were removed as unreachable, and so have handed nothing over. They may have come back.
-    pub silent: BTreeSet<Address>,
+    /// When each has last gone, and whether it was removed as unreachable then.
+    departures: BTreeMap<Address, (Generation, bool)>,
     /// Those who were removed as revoked.
     pub expelled: BTreeSet<Address>,
     pub publishers: BTreeMap<(PublicKey, Name), Stamp>,
@@ -80,6 +80,12 @@ impl Past {
         past
     }
 
+    /// Those who were removed as unreachable when they last went, and so have handed nothing over. They may have
+    /// come back.
+    pub fn silent(&self) -> BTreeSet<Address> {
+        self.departures.iter().filter(|(_, (_, is_silent))| *is_silent).map(|it| *it.0).collect()
+    }
+
     fn note_members(&mut self, state: &State, is_late: bool) {
         for (address, member) in &state.members {
             if self.gone.remove(address) || is_late {
@@ -110,11 +116,15 @@ impl Past {
         });
         let is_new =
             |it: &Address| !self.members.contains_key(it) && !self.invites.contains_key(it);
-        self.gone.extend(leavers.map(|it| it.address).chain(silent).filter(is_new));
-        self.silent.extend(batch.observations.iter().filter_map(|it| match it {
-            Observation::Unreachable(address) => Some(*address),
+        self.gone.extend(leavers.clone().map(|it| it.address).chain(silent).filter(is_new));
+        let unreachable = batch.observations.iter().filter_map(|it| match it {
+            Observation::Unreachable(address) => Some((*address, true)),
             _ => None,
-        }));
+        });
+        for (address, is_silent) in leavers.map(|it| (it.address, false)).chain(unreachable) {
+            let last = self.departures.entry(address).or_default();
+            *last = (entry.header().generation, is_silent).max(*last);
+        }
         self.expelled.extend(batch.revoked());
         for it in &batch.versions {
             self.publishers
@@ -167,6 +177,7 @@ fn follows_all(refounding: &Entry, entries: &BTreeMap<Hash, Entry>) -> bool {
 mod tests {
     use futures_util::FutureExt;
     use sectionstore_protocol::Params;
+    use sectionstore_protocol::history::Batch;
     use sectionstore_protocol::testing::Cast;
 
     use super::*;
@@ -227,6 +238,27 @@ mod tests {
         story.entries.retain(|_, entry| entry.header().generation > 2);
         let past = story.read(&sections[0]);
         assert_eq!((past.gone, past.has_gap), ([sleeper].into(), false));
+    }
+
+    #[test]
+    fn a_node_counts_as_silent_only_if_it_was_so_when_it_last_went() {
+        let (mut story, mut sections) = Story::new(7);
+        let section = &mut sections[0];
+        let address = story.switch_off(section);
+        let number = (1..=7).find(|it| story.cast.address(*it) == address).unwrap();
+        assert_eq!(story.read(section).silent(), [address].into());
+        for leaves in [true, false] {
+            let (entries, back) = story.cast.grow(section, [number]);
+            story.entries.extend(entries.into_iter().map(|it| (it.header().hash(), it)));
+            let member_requests = vec![story.cast.member_request(&back, address, Intent::Leave)];
+            let change = match leaves {
+                true => Change::Batch(Batch { member_requests, ..Batch::default() }),
+                false => story.cast.find(&back, &[Observation::Unreachable(address)]),
+            };
+            *section = story.decide(&back, change).remove(0);
+            assert!(!section.members.contains_key(&address));
+            assert_eq!(story.read(section).silent().contains(&address), !leaves);
+        }
     }
 
     #[test]
