@@ -8,6 +8,6 @@
 
 **Fix.** No delivery of the root's notice alone may change the steward's key. It refuses, and asks for `steward announce`.
 
-**Test.** `a_backup_lifts_nothing_while_the_network_has_only_the_roots_half_of_a_change_of_key`. It used to reach that state by `replace-key service`, and now asserts the refusal and reaches it through the library.
+**Test.** `a_backup_lifts_nothing_while_the_network_has_only_the_roots_half_of_a_change_of_key`. It used to reach that state by `replace-key service`, and now asserts the refusal and reaches it through the library. With the refusal taken out, it fails.
 
 **Cost.** One more refusal.
