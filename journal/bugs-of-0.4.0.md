@@ -98,7 +98,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [The outside judge excused late answers, and never read S3's versions](bug-judge-excused-late-answers.md)
 - [Killed get leaves a private file open](bug-killed-get-leaves-a-private-file-open.md)
 - [A killed purge closed gateways for good](bug-killed-purge-closes-gateways-for-good.md)
-- [A killed purge and an offline notice lock the steward's folder](bug-killed-purge-locks-the-folder.md)
+- [A killed purge and an offline notice locked the steward's folder](bug-killed-purge-locks-the-folder.md)
 - [A killed `withdraw` closed every gateway](bug-killed-withdraw-closes-gateways.md)
 - [A label locked the ledger](bug-label-locks-the-ledger.md)
 - [Large ZIPs were cut for lack of memory](bug-large-zips-cut-each-other-off.md)
@@ -181,6 +181,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A purge missed the drafts that 0.4.0 had left](bug-purge-misses-old-drafts.md)
 - [A purge skipped its wait when the clock jumped](bug-purge-skips-its-wait-when-the-clock-jumps.md)
 - [A purge took silence for its own grant's stamp](bug-purge-takes-silence-for-consent.md)
+- [A purge waited for nodes that had left in good order](bug-purge-waits-for-nodes-that-have-left.md)
 - [A repeated `put --add` no longer mended an earlier version](bug-put-add-no-longer-mends-an-earlier-version.md)
 - [A repeated `put --add` that publishes mends no earlier version](bug-put-add-that-changes-mends-nothing.md)
 - [A put shared its date with a deleted object](bug-put-after-a-delete-shares-a-date.md)
@@ -293,6 +294,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A second purge forgot the thief's files](bug-second-dated-purge-forgets-the-thiefs-files.md)
 - [A second purge took another grant's record](bug-second-purge-takes-another-grants-record.md)
 - [A section served a withdrawn record as it returned](bug-section-serves-a-withdrawn-record-as-it-returns.md)
+- [A new service's key erased an old backup's own notice](bug-service-key-empties-an-old-backup.md)
 - [`replace-key service` in an old copy lifted revocations](bug-service-key-from-an-old-copy-lifts.md)
 - [Another user's `status` erased a fork alarm](bug-shared-map-loses-the-alarm.md)
 - [Two reads with a shared window hung if they were polled in turn](bug-shared-window-hangs.md)

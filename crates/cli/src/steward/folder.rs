@@ -10,7 +10,9 @@ use anyhow::{Context, Result, anyhow, ensure};
 use sectionstore_node::Store;
 use sectionstore_protocol::disk::Identity;
 use sectionstore_protocol::history::Section;
-use sectionstore_protocol::notice::{List, SecondKey, Serial, StewardKey, StewardNotice, Versions};
+use sectionstore_protocol::notice::{
+    List, RoleKey, SecondKey, Serial, StewardKey, StewardNotice, Versions,
+};
 use sectionstore_protocol::{
     Genesis, Grant, Invite, Name, Network, Notices, Peer, Prefix, PublicKey, Reach, SecretKey,
     Ticket, Zone, codec,
@@ -274,6 +276,18 @@ impl Steward {
             self.notices.steward_key(&self.network).key == self.key.issuer.key,
             "the root has replaced the steward's key in {}: use the folder that has the new one, or run \
              `steward replace-key steward` again",
+            self.dir.display()
+        );
+        Ok(())
+    }
+
+    /// Fails if [the network's root](Self::take_roots) has named another key than the folder had `before`. That has
+    /// voided the folder's own steward's notice. It must stay stored, as the next key takes it over.
+    pub fn ensure_same_key(&self, before: RoleKey) -> Result<()> {
+        ensure!(
+            self.notices.steward_key(&self.network) == before,
+            "the root has replaced the steward's key in {}: use the folder that has the new one, or run \
+             `steward replace-key steward` first",
             self.dir.display()
         );
         Ok(())

@@ -305,6 +305,7 @@ impl Invites {
             let _lock = folder::await_lock(&steward.dir)?;
             let mut now = Steward::open(&steward.dir)?;
             now.take_roots(&ticket.notices);
+            now.ensure_current()?;
             now.ticket.peers = ticket.peers;
             now.save(&Notices::newest(&steward.network, [&ticket.notices]))?;
             steward.ticket = now.ticket;

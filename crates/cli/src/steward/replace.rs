@@ -263,7 +263,9 @@ impl ReplaceKey {
         theirs: &Notices,
         (epoch, [key, second]): NextKeys,
     ) -> Result<()> {
+        let before = steward.notices.steward_key(&steward.network);
         steward.take_roots(theirs);
+        steward.ensure_same_key(before)?;
         let Steward { dir, notices, network, .. } = steward;
         note("The old keys' checkpoints become void.");
         if !self.trust_map {

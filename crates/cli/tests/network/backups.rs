@@ -92,8 +92,8 @@ fn root_notice_rolled_back() -> Result<()> {
         "contacts --none --overrule",
         "withdraw --again --overrule --yes",
         "withdraw --again --overrule --yes --ticket backup/ticket",
-        "replace-key steward --lift --yes",
         "replace-key service --yes",
+        "replace-key steward --lift --yes",
     ] {
         shell.script("rm -r backup; cp -a old backup")?;
         shell.run(&format!("steward {line} --dir backup"))?;
@@ -102,6 +102,15 @@ fn root_notice_rolled_back() -> Result<()> {
         let fresh = || anyhow::Ok(shell.run("status --fresh-ticket")?.parse::<Ticket>()?.notices);
         wait_until("the root's notice", || Ok(fresh()?.root() == own.root()))?;
     }
+    // The steward's key is now another than that copy's, which must first take over its own notice.
+    shell.script("rm -r backup; cp -a old backup")?;
+    let service = "steward replace-key service --yes --dir backup";
+    assert!(says(&shell, service, "run `steward replace-key steward` first"));
+    shell.run("steward replace-key steward --lift --yes --dir backup")?;
+    shell.run(service)?;
+    let own = notices_in(&shell, "backup")?;
+    assert_eq!(own.root().purged, purged);
+    await_notices_of(&shell, "backup")?;
     assert!(says(&shell, "put illegal --grant ada", "taken down"));
     Ok(())
 }

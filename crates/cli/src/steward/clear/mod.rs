@@ -63,7 +63,9 @@ impl Args {
                     entries.push(entry);
                 }
             }
+            let before = steward.notices.steward_key(&steward.network);
             let theirs = follow_root(client, &mut steward).await?;
+            steward.ensure_same_key(before)?;
             steward.ensure_follows(&theirs.root_alone(), false)?;
             root.trust(&theirs);
             let RootNotice { founding: said, cleared, .. } = steward.notices.root();

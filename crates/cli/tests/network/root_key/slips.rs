@@ -322,3 +322,28 @@ fn a_notice_that_the_folder_could_not_store_holds_up_no_other() -> Result<()> {
         .script("cmp before steward.root-key.newest; sectionstore steward contacts --none")
         .map(drop)
 }
+
+#[test]
+fn a_backup_from_before_a_new_key_keeps_its_own_notice_for_the_next() -> Result<()> {
+    let staff = with_old_copy()?;
+    staff.office.script(
+        "sectionstore steward home --abroad far
+         sectionstore steward withdraw $(echo 1 | sectionstore put -) --yes
+         rm -r old; cp -a steward old
+         sectionstore steward replace-key steward --yes
+         sectionstore steward withdraw $(echo 2 | sectionstore put -) --yes",
+    )?;
+    let (before, own) = (staff.notices()?, notices_in(&staff.office, "old")?);
+    let invite = format!("invite --ticket {}", staff.office.run("status --fresh-ticket")?);
+    for line in ["replace-key service --overrule --yes", "clear-alarm --yes", &invite] {
+        staff.fails(&format!("steward {line} --dir old"), "run `steward replace-key steward`");
+        assert!(notices_in(&staff.office, "old")? == own, "{line} erases the folder's notice");
+    }
+    for whose in ["steward", "service"] {
+        staff.office.run(&format!("steward replace-key {whose} --overrule --yes --dir old"))?;
+    }
+    let after = notices_in(&staff.office, "old")?;
+    assert_eq!(after.steward().abroad, before.steward().abroad);
+    assert_eq!(after.withdrawn(), before.withdrawn());
+    Ok(())
+}
