@@ -44,3 +44,29 @@ So more rare races are likely.
 
 On starved cores, four judged storms, three router tests, `s41` and one audit failed. Newcomers then fetch too slowly (P38), or a healthy node is removed (P17). A write that was refused on unequal disks was not traced.
 None of those tests was changed. CI now runs the storms apart from the other suites. It never runs a failed test again.
+
+## A third refusal, in 0.5.0
+
+A test of re-founding killed five adults that are neighbours by address, and then withdrew a record. That command reads the record and every collection, and refuses if it cannot.
+When `dev` returns, the sample's 28 chunks have only their five holders, as spares fetch them a second or two later. Those five can be exactly the victims.
+Saving the record again was tried first, and leaves the sample at risk: with its version's record deleted, even `withdraw --undo` signs nothing. A lost register only brings a warning.
+
+The product is right to refuse. That test, and the four in `refound/missed.rs` that share such a set-up, now wait for all seven copies before the kill. No assertion or limit has changed.
+
+We then read the tests on real processes that are new since 0.4.0, and looped these on seven cores, at `db94ed24`:
+
+| what | runs | failed |
+|---|---|---|
+| passes over `network` and a part of `system`, most often over the new tests | about 1,690 | 1 |
+| 40 tests that kill, pause or race, each in a process of its own | about 520 | 2 |
+| the scripts of open bugs | 113 | 0 |
+| the storms that upgrade from 0.3.0 and 0.4.0 | 6 | 0 |
+
+All three failures said that the disk was full, which it was. No loop met the cause above either, so these numbers rule out only frequent failures.
+The judged storms, `repair`, `flood`, `slow_readers`, the router tests and most browser tests were not looped.
+
+By reading, these tests still depend on time. None was changed:
+
+- `a_purge_is_refused_while_the_holders_of_a_record_may_all_be_silent` needs the purge to read the map before the four dead nodes are removed, 11 s after the kill. It passed in over 60 runs.
+- `adults_that_have_gone_just_before_a_release_count_as_away` sleeps for two of a node's counts, which nothing outside shows while updates are off.
+- `a_laptop_that_slept_for_a_day_rejoins_from_another_home` and the test of the desk's daily limit can fail if midnight UTC falls within a few seconds of theirs.
