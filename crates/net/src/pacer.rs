@@ -71,18 +71,31 @@ pub fn is_prompt(priority: Priority, len: usize) -> bool {
     priority == Priority::Agreement || len <= TINY_BYTES
 }
 
-/// A priority, and whether it is for [members' lists](Initiator::Lister).
-type ClassKey = (Priority, bool);
+/// Whose lists a class is for, as those have shares of their own.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Lists {
+    Adults,
+    Newcomers,
+}
+
+type ClassKey = (Priority, Option<Lists>);
 
 fn class_key(priority: Priority, by: Initiator) -> ClassKey {
-    (priority, matches!(by, Initiator::Lister(_)))
+    let lists = match by {
+        Initiator::Lister(_) => Some(Lists::Adults),
+        Initiator::Newcomer(_) => Some(Lists::Newcomers),
+        Initiator::Member(_) | Initiator::Stranger(..) => None,
+    };
+    (priority, lists)
 }
 
 /// What a byte costs: a busy class gets a share in inverse proportion.
-fn cost((priority, are_lists): ClassKey) -> u64 {
+fn cost((priority, lists): ClassKey) -> u64 {
     match priority {
         Priority::Agreement | Priority::Reader => 1,
-        Priority::Urgent if are_lists => 6,
+        Priority::Urgent if lists == Some(Lists::Adults) => 6,
+        // Behind repair, and ahead of the spares to which they lead.
+        Priority::Urgent if lists == Some(Lists::Newcomers) => 24,
         // A quarter of a link that readers would fill.
         Priority::Urgent => 3,
         // A trickle, so that a challenge still gets an answer.
@@ -404,7 +417,7 @@ impl Schedule {
                 self.charge(0);
             }
             (PacerMessage::Gone(bytes), Rate::Estimated(_)) => {
-                let readers = self.wake((Priority::Reader, false));
+                let readers = self.wake((Priority::Reader, None));
                 readers.gone = most.min(readers.gone + bytes);
             }
             (PacerMessage::Gone(bytes), Rate::Set(_)) => {
@@ -527,6 +540,30 @@ mod tests {
         let start = Instant::now();
         pass(&pacer, Priority::Urgent, 16_000).await;
         assert!(start.elapsed() < Duration::from_secs(3), "{:?}", start.elapsed());
+    }
+
+    /// Each asks for one list after another.
+    fn list_to_fifty_newcomers(pacer: &Pacer) {
+        for newcomer in 10..60 {
+            let (pacer, by) = (pacer.clone(), Initiator::Newcomer(PublicKey([newcomer; 32])));
+            tokio::spawn(async move {
+                loop {
+                    pass_for(&pacer, by, Priority::Urgent, 15_000).await;
+                }
+            });
+        }
+    }
+
+    /// The link needs 2.1 s for both.
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_of_newcomers_delays_neither_an_adults_list_nor_its_copies() {
+        let pacer = Pacer::new(Some(30_000));
+        list_to_fifty_newcomers(&pacer);
+        sleep(Duration::from_secs(1)).await;
+        let start = Instant::now();
+        pass_for(&pacer, Initiator::Lister(PublicKey([1; 32])), Priority::Urgent, 20_000).await;
+        pass(&pacer, Priority::Urgent, 40_000).await;
+        assert!(start.elapsed() < Duration::from_millis(2600), "{:?}", start.elapsed());
     }
 
     #[tokio::test(start_paused = true)]

@@ -105,7 +105,8 @@ impl Shared {
         let key = conn.origin.key;
         let is_member = self.peers.is_member(&key) && rations.allows(key, purpose, frame);
         if is_member && frame.priority == wire::Priority::Urgent && frame.payload_len == 0 {
-            return Initiator::Lister(key);
+            let is_newcomer = self.peers.is_newcomer(&key);
+            return if is_newcomer { Initiator::Newcomer(key) } else { Initiator::Lister(key) };
         }
         Initiator::new(conn.origin, is_member)
     }

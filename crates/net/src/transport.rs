@@ -195,6 +195,11 @@ impl Transport {
         self.shared.peers.set_members(keys);
     }
 
+    /// Names those of the members who are no adults yet, and whose lists give way to repair.
+    pub fn set_newcomers(&mut self, keys: BTreeSet<PublicKey>) {
+        self.shared.peers.set_newcomers(keys);
+    }
+
     /// Starts `op`. It never waits.
     pub fn execute(&mut self, op: NetOp) {
         match op {

@@ -23,9 +23,11 @@ pub enum Initiator {
     /// We ourselves, or a member of our section. Its key took an invite, so it is a source of its
     /// own, whoever shares its address or its relay.
     Member(PublicKey),
-    /// A member, for the lists and questions of repair. Those of all members have one share. After a drop
+    /// An adult, for the lists and questions of repair. Those of all adults have one share. After a drop
     /// dozens ask for lists, and the one holder that asks for a chunk would wait until each has had as much.
     Lister(PublicKey),
+    /// The same for a newcomer. Those have a small share apart, as an adult cannot repair before it has its lists.
+    Newcomer(PublicKey),
     Stranger(Source, PublicKey),
 }
 
@@ -40,7 +42,7 @@ impl Initiator {
     /// What all keys of one source have in common.
     fn source(self) -> Self {
         match self {
-            Self::Member(_) | Self::Lister(_) => self,
+            Self::Member(_) | Self::Lister(_) | Self::Newcomer(_) => self,
             Self::Stranger(source, _) => Self::Stranger(source, PublicKey([0; 32])),
         }
     }

@@ -381,6 +381,8 @@ impl<T: Tap> Driver<T> {
         let (members, elders) = (section.members.len(), section.authority.seats.len());
         info!(prefix, generation, hash = %section.head(), members, elders, "accepted");
         self.transport.set_members(section.keys());
+        let newcomers = section.members.iter().filter(|(address, _)| !section.is_adult(address));
+        self.transport.set_newcomers(newcomers.map(|(_, member)| member.key).collect());
         self.transport.set_adopted(&section.notices);
         // After a restart, only the node has the pieces of those.
         self.transport.learn(self.node.notices());

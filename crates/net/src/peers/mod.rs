@@ -47,6 +47,7 @@ pub struct Queues {
 
 pub struct Peers {
     member_keys: Mutex<BTreeSet<PublicKey>>,
+    newcomer_keys: Mutex<BTreeSet<PublicKey>>,
     members: PeerGroup,
     strangers: PeerGroup,
     /// For the uploads of strangers who have shown a [pass](crate::pass).
@@ -58,10 +59,10 @@ impl Peers {
     pub fn new(max_message_bytes: usize) -> (Self, Queues) {
         let (members, from_members) = PeerGroup::new(MEMBERS_QUOTA, max_message_bytes);
         let (strangers, from_strangers) = PeerGroup::new(STRANGERS_QUOTA, max_message_bytes);
-        let (member_keys, sessions) = Default::default();
+        let (member_keys, newcomer_keys, sessions) = Default::default();
         let queues = Queues { members: from_members, strangers: from_strangers };
         let publishers = Reserve::new(PUBLISHERS_QUOTA * max_message_bytes);
-        (Self { member_keys, members, strangers, publishers, sessions }, queues)
+        (Self { member_keys, newcomer_keys, members, strangers, publishers, sessions }, queues)
     }
 
     pub fn session(&self, key: PublicKey) -> Arc<Session> {
@@ -81,6 +82,10 @@ impl Peers {
         let sessions = keys.iter().filter_map(|key| lock(&self.sessions).get(key)?.upgrade());
         sessions.flat_map(|session| session.conns()).for_each(|conn| conn.widen());
         *lock(&self.member_keys) = keys;
+    }
+
+    pub fn set_newcomers(&self, keys: BTreeSet<PublicKey>) {
+        *lock(&self.newcomer_keys) = keys;
     }
 
     /// Gives a stranger's `conn` a wide window, if need be in place of one that is idle, or whose
@@ -131,6 +136,10 @@ impl Peers {
 
     pub fn is_member(&self, key: &PublicKey) -> bool {
         lock(&self.member_keys).contains(key)
+    }
+
+    pub fn is_newcomer(&self, key: &PublicKey) -> bool {
+        lock(&self.newcomer_keys).contains(key)
     }
 
     pub fn group(&self, key: &PublicKey) -> &PeerGroup {

@@ -192,3 +192,41 @@ fn a_holder_under_a_low_limit_has_longer_before_it_is_named_for_lacking_a_chunk(
     world.run_until("it is named", secs(180), |_| names.count() > 0);
     assert!(world.now() - start > secs(120), "{:?}", world.now() - start);
 }
+
+/// Thirty adults on uplinks of 30 KB/s, and seven of them whose loss leaves one half of the section to four.
+fn with_a_thin_half() -> (World, Vec<HostId>) {
+    let draw = |seed: u32| {
+        let mut setup = Setup::new(seed).one_section(13);
+        (setup.params.spares, setup.params.chunk_kib) = (Params::default().spares, 16);
+        setup.limits.upload = Some(30_000);
+        let world = World::grown(setup, 30);
+        let (low, high): (Vec<_>, Vec<_>) =
+            world.nodes().into_iter().partition(|node| world.address(*node).bit(0));
+        let mut lost = [low, high].into_iter().find(|half| half.len() == 11)?;
+        lost.sort_by_key(|node| world.is_elder(*node));
+        lost.truncate(7);
+        (!world.is_elder(lost[2])).then_some((world, lost))
+    };
+    let (mut world, lost) = (0..).find_map(draw).unwrap();
+    world.stock(1200, 16 << 10);
+    world.run_for(secs(30));
+    for node in world.nodes() {
+        world.set_bandwidth(node, Bandwidth { up: 30_000, ..Bandwidth::HOME });
+    }
+    (world, lost)
+}
+
+/// Open: journal/bug-crowds.md. The simulator has no packets, and nobody reads here. So the links are cut to
+/// what those left of 30 KB/s on real processes, which would carry the copies in 140 s.
+#[test]
+#[should_panic(expected = "repair is late")]
+fn repair_is_in_time_in_a_half_that_is_left_to_four_while_a_crowd_joins() {
+    let (mut world, lost) = with_a_thin_half();
+    (0..50).for_each(|_| _ = world.add_node());
+    world.run_for(secs(25));
+    for node in world.nodes() {
+        world.set_bandwidth(node, Bandwidth { up: 18_000, ..Bandwidth::HOME });
+    }
+    let took = time_to_repair(&mut world, &lost, secs(420));
+    assert!(took <= World::REPAIR_TIME, "repair is late: {took:?}");
+}
