@@ -17,6 +17,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [`audit --from-start` spoilt the kept files if one was missing](bug-audit-from-start-overwrites-kept-entries.md)
 - [A slow `audit --keep` overwrote the files of later ones](bug-audit-keep-breaks-for-good.md)
 - [`audit` raised a fork alarm on a sound history](bug-audit-raises-a-false-fork-alarm.md)
+- [A backup listed a purged record as withdrawn](bug-backup-lists-a-purged-record-as-withdrawn.md)
 - [A backup of 0.4.0 passed for the newest](bug-backup-of-0.4.0-passes-for-the-newest.md)
 - [One bad sector in the index aborted the gateway](bug-bad-sector-in-the-index-kills-the-gateway.md)
 - [A blackout just after a version hides the whole name](bug-blackout-after-a-version-hides-the-whole-name.md)

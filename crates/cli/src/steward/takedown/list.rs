@@ -26,15 +26,16 @@ pub async fn list(
             purged.len()
         )
     };
-    let mut rows = Vec::from_iter(withdrawals.all.iter().map(row));
+    // This folder may be a backup, and the network's notice is what readers meet.
+    let takedowns = client.takedowns().await?;
+    let all = Vec::from_iter(withdrawals.all.iter().map(|it| it.under(&takedowns)));
+    let mut rows = Vec::from_iter(all.iter().map(row));
     rows.extend(withdrawals.set_aside.iter().map(|Withdrawal { number, what, .. }| {
         let is_part = withdrawals.all.iter().any(|rest| rest.number == *number);
         let part = if is_part { "partly " } else { "" };
         format!("{number:>4}  {what}: {part}undone from elsewhere, until --again takes it down")
     }));
-    let all = Vec::from_iter(withdrawals.all.iter().map(|it| it.describe(None::<u64>)));
-    // This folder may be a backup, and the network's notice is what readers meet.
-    let takedowns = client.takedowns().await?;
+    let all = Vec::from_iter(all.iter().map(|it| it.describe(None::<u64>)));
     let mut recorded = &withdrawals.withdrawn() | &withdrawals.purged();
     if !withdrawals.is_behind(&client.notices().await?) {
         // An undo takes a withdrawal off the record, with what it has had purged.

@@ -163,7 +163,7 @@ impl Withdraw {
                 "Undoing withdrawal {number} ({}) gives back {}. Other withdrawals cover {stay}, and {} are purged.",
                 undone.what,
                 count(recorded.difference(&after).filter(|c| !takedowns.is_purged(c)).count(), "chunk"),
-                undone.purged.len()
+                undone.under(&takedowns).purged.len()
             )
         }));
         text.push(format!("In all, {} will be withdrawn.", count(after.len(), "chunk")));

@@ -12,7 +12,7 @@ use std::time::SystemTime;
 use anyhow::{Context, Result};
 use sectionstore_client::cover::{Cover, TakedownLine, Target};
 use sectionstore_client::{Link, NetworkCover, Root};
-use sectionstore_protocol::notice::{List, Serial};
+use sectionstore_protocol::notice::{List, Serial, Takedowns};
 use sectionstore_protocol::{Address, Notices, PublicKey};
 use serde::{Deserialize, Serialize};
 
@@ -111,6 +111,13 @@ impl Withdrawal {
             "number": self.number, "what": self.what, "spared": spared,
             "withdrawn": hex(&self.withdrawn), "purged": hex(&self.purged),
         })
+    }
+
+    /// As readers meet it, after the purges of other copies of the folder too.
+    pub fn under(&self, takedowns: &Takedowns) -> Self {
+        let mut now = self.clone();
+        now.purged.extend(now.withdrawn.extract_if(.., |chunk| takedowns.is_purged(chunk)));
+        now
     }
 
     /// Whether its chunks were given up as lost.

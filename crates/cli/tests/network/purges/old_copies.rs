@@ -376,3 +376,20 @@ fn a_new_key_names_an_undone_withdrawal_although_another_is_set_aside() {
         assert_eq!([1, 2].map(|it| line.contains(&format!("withdrawal {it} ("))), named, "{line}");
     }
 }
+
+#[test]
+fn a_backup_tells_that_its_withdrawal_has_been_purged_since() -> Result<()> {
+    let archive = Archive::new(&[])?;
+    archive.steward(&format!(
+        "withdraw {}",
+        archive.shell.script("echo junk | sectionstore put -")?
+    ))?;
+    archive.shell.script("cp -aL steward backup")?;
+    archive.steward("purge 1")?;
+    archive.await_deletion(1)?;
+    let listed = archive.steward("withdraw --list --dir backup")?;
+    assert!(listed.contains("0 chunks withdrawn, 1 purged"), "{listed}");
+    let undone = archive.steward("withdraw --undo 1 --dir backup")?;
+    assert!(undone.contains("and 1 are purged"), "{undone}");
+    Ok(())
+}
