@@ -37,6 +37,8 @@ Each row is one run of the worst draw, on four busy cores. At least three of the
 | and an adult waits for the same list (not kept) | 607 | 544 | 438 | 275 | 119 |
 | the same | 607 | 566 | 469 | 293 | 149 |
 
+With the fix, `joiners` itself drew 298 short chunks, and had none after 91 s. It still leaves newcomers waiting: 26 after 186 s. `drops` passed at seed 70001.
+
 **Test.** `a_crowd_of_newcomers_delays_neither_an_adults_list_nor_its_copies`, where they take under 2.6 s, and 28 s without the fix.
 
 **Cost.** While repair or readers fill a limited link, a newcomer gets its lists up to four times as slowly, and is promoted later. After 187 s of the worst draw none had been, against two before.
