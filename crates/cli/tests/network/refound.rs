@@ -214,6 +214,8 @@ fn a_re_founding_lifts_nothing_that_its_nodes_have_missed() -> Result<()> {
     shell.script(&format!("ln -s {} steward; date > letter; echo > junk", steward.display()))?;
     shell.write("stolen", shell.run("steward grant")?);
     let link = shell.run("put letter")?;
+    // The withdrawal reads it and the sample. Until spares have fetched a chunk, it may lie wholly among the five that go.
+    network.await_copies(&network.census()?.chunks(), 7)?;
     let side = network.settle_seats()?.sections.remove(0);
     let plain = side.adults.iter().filter(|adult| !side.elders.contains(adult));
     let few = plain.take(5).map(|adult| network.node(adult)).collect::<Result<Vec<_>>>()?;
