@@ -104,6 +104,12 @@ def staff(net: Network, cases: list[Event], revoked: Party, signers: list[Party]
     time.sleep(15)
     lifted = do('undo', 'replace-key', 'steward', '--lift', files=[cases[4]['files']['a']])
     net.note('steward', **{**lifted, 'kind': 'revoke', 'grant': 'forged', 'files': [], 'chunks': []})
+
+    def listing() -> Event:
+        result, found, _ = net.command('steward', 'steward', 'withdraw', '--list', '--json')
+        return {**result, 'numbers': [it['number'] for it in (found or {}).get('withdrawals', [])]}
+    # `--again` would hide it if `--lift` had ended this one too. The listing also fails if the notice lacks any of its chunks.
+    assert numbers[2] in surely(listing, TRIES)['numbers'], '--lift has ended an honest withdrawal'
     do('notice', 'withdraw', '--again')  # After `--lift`, the folder purges nothing until then.
     purge(cases[3], withdraw(cases[3]))
     cases[0]['is_withdrawn'] = cases[4]['is_withdrawn'] = False
