@@ -359,7 +359,6 @@ fn put_waits_at_a_node_that_is_back_before_the_others() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "put has not waited")]
 fn put_waits_for_the_fifth_adult_of_a_section_that_has_had_it() {
     let network = start("--nodes 5 --elders 1 --gateways 0");
     let (shell, nodes) = (Shell::of(&network), network.nodes().unwrap());

@@ -60,6 +60,10 @@ pub enum WriteError {
     Chunk(BadChunk),
     #[error("the section has fewer than {HOLDERS} adults: add nodes")]
     TooFewAdults,
+    #[error(
+        "the section has fewer than {HOLDERS} adults until nodes that are away return or are replaced: try again later"
+    )]
+    TooFewInOutage,
     #[error("the section is sealed for a merge: try again later")]
     Sealed,
     #[error("the holders' disks are full: add nodes")]

@@ -243,8 +243,8 @@ impl Write {
             self.outwaits_full = self.options.patient && cx.age() < FULL_PASSES_IN && !stays_full;
             let obstacle = self.obstacle(cx.map());
             let patience = match obstacle {
-                WriteError::TooFewAdults | WriteError::Chunk(_) => BRIEF,
-                WriteError::FounderNotRetired => BRIEF,
+                WriteError::TooFewAdults | WriteError::TooFewInOutage => BRIEF,
+                WriteError::FounderNotRetired | WriteError::Chunk(_) => BRIEF,
                 WriteError::Full | WriteError::FullInOutage => BRIEF,
                 WriteError::Lookup(LookupError::NoAnswer) => OFFLINE,
                 _ => MAX_TIME,
@@ -621,7 +621,10 @@ impl Write {
                 (Ok(()), None) => WriteError::Lookup(LookupError::NoRoute),
                 (Ok(()), Some(section)) if section.sealed => WriteError::Sealed,
                 (Ok(()), Some(section)) if section.takes_writes() => WriteError::FounderNotRetired,
-                (Ok(()), Some(_)) => WriteError::TooFewAdults,
+                (Ok(()), Some(section)) if section.departures.is_empty() => {
+                    WriteError::TooFewAdults
+                }
+                (Ok(()), Some(_)) => WriteError::TooFewInOutage,
             };
         };
         let keys: Vec<_> = section.holders(address).into_iter().map(|(_, key)| key).collect();
