@@ -414,6 +414,14 @@ impl Client {
         self.look(|driver| driver.machine.map().clone()).await
     }
 
+    /// Writes that map to its folder now, if it has one and has changed, and waits for the disk. A failure is logged.
+    pub async fn save_map(&self) {
+        let (done, saved) = oneshot::channel();
+        if self.send(|driver| driver.awaiting_save.push(done)).is_ok() {
+            saved.await.ok();
+        }
+    }
+
     /// How to reach the nodes of that map.
     pub async fn book(&self) -> Result<Book, Error> {
         self.look(|driver| driver.machine.book().clone()).await

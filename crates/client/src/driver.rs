@@ -68,6 +68,8 @@ pub(crate) struct Driver {
     has_unsaved_news: bool,
     /// Gives what has been saved, which has other processes' alarms too.
     saving: JoinSet<Saved>,
+    /// Those who wait for a save that has yet to begin.
+    pub awaiting_save: Vec<oneshot::Sender<()>>,
     closing: bool,
 }
 
@@ -98,6 +100,7 @@ impl Driver {
             saved_alarms: 0,
             has_unsaved_news: false,
             saving: JoinSet::new(),
+            awaiting_save: Vec::new(),
             closing: false,
         }
     }
@@ -115,6 +118,9 @@ impl Driver {
             if self.saving.is_empty() && std::mem::replace(&mut self.saved_alarms, alarms) < alarms
             {
                 self.has_unsaved_news = true;
+                self.save();
+            }
+            if !self.awaiting_save.is_empty() {
                 self.save();
             }
             let timeout = self.machine.poll_timeout().map(|time| self.epoch + time.0);
@@ -306,15 +312,22 @@ impl Driver {
 
     /// Starts to save the map if it may have changed, unless the last save is still under way.
     fn save(&mut self) {
+        if !self.saving.is_empty() {
+            return;
+        }
+        // Dropping them ends their wait.
+        let waiting = std::mem::take(&mut self.awaiting_save);
         let proof_bytes = self.machine.stats().proof_bytes;
         if let Some(file) = self.map_file.clone()
             && !self.has_undelivered_notice
             && (proof_bytes != self.saved_proof_bytes || self.has_unsaved_news)
-            && self.saving.is_empty()
         {
             (self.saved_proof_bytes, self.has_unsaved_news) = (proof_bytes, false);
             let saved = self.machine.saved();
-            self.saving.spawn_blocking(move || file.save(saved));
+            self.saving.spawn_blocking(move || {
+                let _until_saved = waiting;
+                file.save(saved)
+            });
         }
     }
 

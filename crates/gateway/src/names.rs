@@ -5,7 +5,8 @@
 //! That a name or a version does not exist is said only after a round that began after the request.
 //!
 //! What has been seen is ordered by its section's generation, so a name never goes backwards in the
-//! history. Its number falls only if a re-founding has undone versions.
+//! history. Its number falls only if a re-founding has undone versions. The map is saved before a new
+//! version is served, so that this holds across a crash too.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
@@ -276,7 +277,8 @@ impl Names {
         };
         let head = section.collections().find(|(it, head)| *it == name && head.number >= number);
         if let Some((_, head)) = head {
-            self.note(self.reader.version(head.record).await?, section.generation, asked);
+            let version = self.reader.version(head.record).await?;
+            self.save_and_note(version, section.generation, asked).await;
         }
         Ok(())
     }
@@ -299,7 +301,7 @@ impl Names {
             Some(seen) => seen,
             None => self.reader.version(head.record).await?,
         };
-        self.note(version.clone(), section.generation, asked);
+        self.save_and_note(version.clone(), section.generation, asked).await;
         Ok(Some(version))
     }
 
@@ -310,7 +312,7 @@ impl Names {
             && let Some(section) = map.section(&address)
             && section.names.get(version.name()) == Some(&version.head())
         {
-            self.note(version, section.generation, asked);
+            self.save_and_note(version, section.generation, asked).await;
         }
     }
 
@@ -409,6 +411,9 @@ impl Names {
             let moved = heads.iter().filter(|(name, head)| !is_seen(*name, head));
             Vec::from_iter(moved.map(|(_, head)| head.record))
         };
+        if !moved.is_empty() {
+            self.client.save_map().await;
+        }
         let all = stream::iter(moved).for_each_concurrent(RECORDS_AT_ONCE, |record| async move {
             match reader.version(record).await {
                 Ok(version) => self.note(version, section.generation, asked),
@@ -417,6 +422,18 @@ impl Names {
         });
         timeout(FETCH_WITHIN, all).await.ok();
         heads
+    }
+
+    async fn save_and_note(
+        &self,
+        version: CollectionVersion,
+        generation: Generation,
+        asked: Instant,
+    ) {
+        if self.state().seen.get(version.name()).is_none_or(|seen| seen.version != version) {
+            self.client.save_map().await;
+        }
+        self.note(version, generation, asked);
     }
 
     /// Takes the version that a certified state of this generation has, unless a later one has been seen.

@@ -481,3 +481,21 @@ fn bring_back_lists_the_links_of_versions_that_stay_out() -> Result<()> {
     shell.refuses(&format!("bring-back {}", Address::of(&record)), &listed);
     Ok(())
 }
+
+/// After a crash, that map alone keeps it from following nodes that have missed the version.
+#[test]
+fn a_gateway_has_saved_each_version_that_it_serves() -> Result<()> {
+    let network = start("--nodes 5 --elders 4");
+    let (shell, dir) = (Shell::of(&network), network.dir().join("gateways/0"));
+    grant(&network, &shell, "maps")?;
+    for text in ["first", "second", "third"] {
+        shell.write("page", text);
+        let put = shell.json("put page --into maps/page --grant maps --no-wait")?;
+        let record: sectionstore_protocol::Address = put["record"].as_str().unwrap().parse()?;
+        await_page(&network, &shell, "/c/maps/page", (200, text))?;
+        shell.script(&format!("cat {}/*.map > saved || true", dir.display()))?;
+        let saved = fs::read(shell.path("saved"))?;
+        assert!(saved.windows(32).any(|it| it == record.0), "the {text} version is not saved");
+    }
+    Ok(())
+}
