@@ -716,6 +716,10 @@ impl Sink for StampingClient {
             (machine.map().anchor(&address).0, machine.held_up_by(&address))
         }))
     }
+
+    fn has_been_answered(&self) -> BoxFuture<'_, bool> {
+        Box::pin(self.client.has_been_answered())
+    }
 }
 
 /// At most so many of `peers`, at even steps.

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use futures_util::future::{BoxFuture, join_all};
 use futures_util::{StreamExt, stream};
 use sectionstore_protocol::client::{PublishError, WriteError};
-use sectionstore_protocol::history::Section;
+use sectionstore_protocol::history::{Generation, Section};
 use sectionstore_protocol::lookup::LookupError;
 use sectionstore_protocol::network::HOLDERS;
 use sectionstore_protocol::notice::Takedowns;
@@ -96,11 +96,14 @@ impl Client {
         last.is_some_and(|last| last.elapsed() < RECOVERY)
     }
 
+    pub(crate) async fn has_been_answered(&self) -> bool {
+        self.stats().await.is_ok_and(|stats| stats.proof_bytes > 0)
+    }
+
     /// Whether any node has answered a lookup. If none has, the other quarters than that of `address` are tried.
     async fn is_in_touch(&self, address: Address) -> bool {
-        let has_heard = async || self.stats().await.is_ok_and(|stats| stats.proof_bytes > 0);
         let is_all = self.look(move |it| it.machine.map().section(&address).map(|it| it.prefix()));
-        if !has_heard().await && !matches!(is_all.await, Ok(Some(Prefix::ROOT))) {
+        if !self.has_been_answered().await && !matches!(is_all.await, Ok(Some(Prefix::ROOT))) {
             join_all([0x40, 0x80, 0xc0].map(|bits| {
                 let mut other = address;
                 other.0[0] ^= bits;
@@ -108,7 +111,7 @@ impl Client {
             }))
             .await;
         }
-        has_heard().await
+        self.has_been_answered().await
     }
 }
 
@@ -164,7 +167,7 @@ pub(crate) trait Sections: Send + Sync + 'static {
     /// The section of `chunk`, if it does not answer now.
     fn silent(&self, chunk: Address) -> impl Future<Output = Result<Option<Prefix>, Error>> + Send;
 
-    /// The section of `chunk`, if four of its holders are silent, counting those that have lately been removed.
+    /// The section of `chunk`, if four of its holders are silent or have lately been removed.
     fn holders_away(&self, chunk: Address) -> impl Future<Output = Option<Prefix>> + Send;
 
     fn is_taken_down(&self, chunk: Address) -> impl Future<Output = Result<bool, Error>> + Send;
@@ -193,15 +196,7 @@ impl Sections for AskingClient {
     async fn holders_away(&self, chunk: Address) -> Option<Prefix> {
         let section = self.client.look(move |it| it.machine.map().section(&chunk).cloned());
         let section = section.await.ok()??;
-        let gone = section.departures.iter().map(|it| (it.address, it.key));
-        let all = gone.chain(section.holders(&chunk));
-        let nearest = BTreeMap::from_iter(all.map(|(at, key)| (at.distance(&chunk), key)));
-        let keys = nearest.into_values().take(HOLDERS);
-        let serve =
-            join_all(keys.map(|key| any_serves(&self.client, &section, vec![key], chunk))).await;
-        // A write is saved without one of them, so that one's word settles nothing.
-        let away = serve.iter().filter(|serves| !**serves).count();
-        (away >= serve.len().min(HOLDERS - 1)).then(|| section.prefix())
+        are_holders_away(&self.client, &section, chunk).await.then(|| section.prefix())
     }
 
     async fn is_taken_down(&self, chunk: Address) -> Result<bool, Error> {
@@ -214,10 +209,37 @@ impl Sections for AskingClient {
     }
 }
 
+/// See [`Sections::holders_away`].
+pub(crate) async fn are_holders_away(
+    nodes: &impl Nodes,
+    section: &Section,
+    chunk: Address,
+) -> bool {
+    // One that was removed may still answer us, but a read asks only members.
+    let gone = section.departures.iter().filter(|it| section.member_with(&it.key).is_none());
+    let gone = BTreeMap::from_iter(gone.map(|it| (it.address.distance(&chunk), it)));
+    let order = section.closest(&chunk, usize::MAX);
+    // Those who have come since the last of the nearest went cannot have had it from them.
+    let last_gone = gone.values().take(HOLDERS).map(|it| it.generation).max();
+    // A write is saved without one of them, so that one's word settles nothing.
+    let enough = (gone.len() + order.len()).min(HOLDERS - 1);
+    for before in [Generation::MAX].into_iter().chain(last_gone) {
+        let adults = order.iter().filter(|(at, _)| section.members[at].since < before);
+        let adults = adults.take(HOLDERS).map(|(at, key)| (at.distance(&chunk), Some(*key)));
+        let nearest = BTreeMap::from_iter(gone.keys().map(|at| (*at, None)).chain(adults));
+        let serves = |key| any_serves(nodes, section, Vec::from_iter(key), chunk);
+        let serve = join_all(nearest.into_values().take(HOLDERS).map(serves)).await;
+        if serve.iter().filter(|serves| !**serves).count() >= enough {
+            return true;
+        }
+    }
+    false
+}
+
 /// Whether any of these nodes of `section` serves readers. One that has been alone for a while still answers lookups, but
 /// refuses reads, as it may have missed a takedown.
 async fn any_serves(
-    nodes: &Client,
+    nodes: &impl Nodes,
     section: &Section,
     keys: Vec<PublicKey>,
     address: Address,
@@ -326,8 +348,7 @@ impl<S: Sections> ChunkSource for Patient<S> {
         len: u32,
     ) -> BoxFuture<'_, Result<Bytes, Error>> {
         Box::pin(async move {
-            // Before the first chunk the link may be wrong, and one failed read in a section that answers is enough.
-            let mut has_answered = lock(&self.state).last_read.is_none();
+            let mut has_answered = false;
             let mut last_away = None;
             loop {
                 if self.is_given_up(&chunk) {

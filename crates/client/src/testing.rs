@@ -246,4 +246,8 @@ impl Sink for Memory {
     ) -> BoxFuture<'_, Result<(Prefix, Option<WriteError>), Error>> {
         Box::pin(async move { Ok((Prefix::of(&address, 2), self.stalled(&address))) })
     }
+
+    fn has_been_answered(&self) -> BoxFuture<'_, bool> {
+        Box::pin(async { self.state().reads > 0 })
+    }
 }

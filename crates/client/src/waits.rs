@@ -107,11 +107,18 @@ impl Waits {
     }
 
     /// Notes that `chunk`, which was first tried at `began`, is stuck. Fails if it is time to give up.
-    pub fn stuck(&self, chunk: Address, began: Instant, wait: Wait) -> Result<(), Error> {
+    pub fn stuck(
+        &self,
+        chunk: Address,
+        began: Instant,
+        wait: Wait,
+        has_been_answered: bool,
+    ) -> Result<(), Error> {
         use WriteError::{Chunk, Fork, FounderNotRetired, Full, Lookup, TooFewAdults};
         let (now, last_saved) = (Instant::now(), self.state.borrow().last_saved);
         let limit = match wait.cause {
             Chunk(_) | Fork => Duration::ZERO,
+            Lookup(LookupError::NoAnswer) if has_been_answered => self.patience.limit,
             // The ticket is wrong or the network is not ready, and the user is still watching.
             Full | TooFewAdults | FounderNotRetired | Lookup(LookupError::NoAnswer)
                 if last_saved.is_none() =>

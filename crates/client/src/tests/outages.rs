@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use sectionstore_protocol::{Address, Prefix};
+use sectionstore_protocol::history::{Observation, Section};
+use sectionstore_protocol::testing::Cast;
+use sectionstore_protocol::wire::{Request, Response};
+use sectionstore_protocol::{Address, Params, Prefix, PublicKey};
 use tempfile::{TempDir, tempdir};
 use tokio::time::{Instant, sleep};
 
@@ -289,4 +292,93 @@ async fn reads_that_share_a_window_can_be_polled_in_turn() {
         let next = tokio::time::timeout(Duration::from_secs(30), reads[turn % 2].try_next());
         assert_eq!(next.await.expect("it hangs").unwrap().unwrap().len(), MIB);
     }
+}
+
+/// A section with 30 adults, and a chunk of which its lone elder is no keeper.
+fn section_and_chunk() -> (Cast, Section, Address) {
+    let mut cast = Cast::new(Params::default());
+    let section = cast.grow(&Section::genesis(&cast.network), 1..30).1;
+    let is_seated = |at| section.authority.seats.iter().any(|seat| seat.address == at);
+    let is_plain = |chunk: &Address| !section.closest(chunk, 11).iter().any(|it| is_seated(it.0));
+    let chunk = (0..).map(page).find(is_plain).unwrap();
+    (cast, section, chunk)
+}
+
+fn remove(cast: &Cast, section: &Section, adult: Address) -> Section {
+    cast.decide(section, cast.find(section, &[Observation::Unreachable(adult)])).1.remove(0)
+}
+
+async fn is_waited_for(section: &Section, chunk: Address) -> bool {
+    let all_answer = |_: &Section, _: PublicKey, _: Request| Some(Response::Absent);
+    patience::are_holders_away(&all_answer, section, chunk).await
+}
+
+/// They are cut off from the elders, but not from the reader.
+#[tokio::test(start_paused = true)]
+async fn holders_that_were_removed_are_away_although_they_answer() {
+    let (cast, mut section, chunk) = section_and_chunk();
+    for (removed, (holder, _)) in (1..).zip(section.holders(&chunk)) {
+        section = remove(&cast, &section, holder);
+        assert_eq!(is_waited_for(&section, chunk).await, removed >= 4, "{removed} are removed");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nearer_nodes_that_have_come_since_do_not_speak_for_holders_that_are_away() {
+    let (mut cast, mut section, chunk) = section_and_chunk();
+    let near = section.closest(&chunk, 7);
+    let number = |at| (1..30).find(|number| cast.address(*number) == at).unwrap();
+    let numbers = Vec::from_iter(near.iter().map(|it| number(it.0)));
+    for (adult, _) in near {
+        section = remove(&cast, &section, adult);
+    }
+    section = cast.grow(&section, numbers[..2].to_vec()).1;
+    assert!(is_waited_for(&section, chunk).await);
+    // Once its holders are back, their word counts.
+    section = cast.grow(&section, numbers[2..].to_vec()).1;
+    assert!(!is_waited_for(&section, chunk).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "they are forgotten")]
+async fn holders_are_waited_for_however_many_entries_have_passed() {
+    let (mut cast, mut section, chunk) = section_and_chunk();
+    for (holder, _) in section.holders(&chunk) {
+        section = remove(&cast, &section, holder);
+    }
+    for number in 30..50 {
+        section = cast.grow(&section, [number]).1;
+    }
+    assert!(is_waited_for(&section, chunk).await, "they are forgotten");
+}
+
+/// A network whose outage ends just before it is asked for the reason of a failed read.
+struct Returning(Arc<Memory>);
+
+impl Sections for Returning {
+    async fn silent(&self, _: Address) -> Result<Option<Prefix>, Error> {
+        self.0.state().unavailable.clear();
+        Ok(None)
+    }
+
+    async fn holders_away(&self, _: Address) -> Option<Prefix> {
+        None
+    }
+
+    async fn is_taken_down(&self, _: Address) -> Result<bool, Error> {
+        Ok(false)
+    }
+
+    async fn is_in_touch(&self, _: Address) -> bool {
+        true
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_chunk_is_read_again_if_an_outage_has_only_just_ended() {
+    let (memory, ..) = book().await;
+    memory.state().unavailable.insert(page(1));
+    let patience = Patience::new(PATIENCE, |_| {});
+    let source = patience::source(memory.clone(), Returning(memory), patience);
+    assert_eq!(source.read(page(1), None, 0).await.unwrap(), &b"1"[..]);
 }

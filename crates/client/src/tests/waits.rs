@@ -4,6 +4,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use sectionstore_protocol::client::WriteError;
+use sectionstore_protocol::lookup::LookupError;
 use sectionstore_protocol::{Address, Prefix};
 use tokio::time::{Instant, advance};
 
@@ -83,5 +84,17 @@ async fn a_put_gives_up_after_long_without_progress_and_sooner_on_full_disks() {
         assert!((patience..patience + minute).contains(&start.elapsed()), "{:?}", start.elapsed());
         assert!(memory.state().chunks.len() > 700);
         assert!(told.lock().unwrap().len() <= 1 + start.elapsed().as_secs() as usize / 30);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn silence_before_the_first_chunk_is_waited_for_if_some_node_has_answered() {
+    for answers in [0, 1] {
+        let (memory, publisher, _) = stalled(WriteError::NoQuorum);
+        memory.state().stalled = Some((Prefix::ROOT, WriteError::Lookup(LookupError::NoAnswer)));
+        memory.state().reads = answers;
+        let start = Instant::now();
+        publisher.put_stream(&b"a letter"[..]).await.unwrap_err();
+        assert_eq!(start.elapsed() >= PATIENCE, answers > 0);
     }
 }

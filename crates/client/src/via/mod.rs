@@ -266,4 +266,8 @@ impl Sink for Via {
     ) -> BoxFuture<'_, Result<(Prefix, Option<WriteError>), Error>> {
         self.direct.held_up_by(address)
     }
+
+    fn has_been_answered(&self) -> BoxFuture<'_, bool> {
+        self.direct.has_been_answered()
+    }
 }
