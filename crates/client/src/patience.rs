@@ -365,7 +365,7 @@ impl<S: Sections> ChunkSource for Patient<S> {
                 let last_read = lock(&self.state).last_read;
                 if let Some(section) = silent {
                     if last_read.is_none() && !self.sections.is_in_touch(chunk).await {
-                        return read;
+                        return Err(Error::Lookup(LookupError::NoAnswer));
                     }
                     self.wait(chunk, section, last_read).await?;
                 } else if self.sections.is_taken_down(chunk).await? {

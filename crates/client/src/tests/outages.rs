@@ -167,8 +167,9 @@ async fn the_first_chunk_is_waited_for_only_if_some_node_answers() {
     for (silent, waits) in [([page(1)].into(), true), (all, false)] {
         memory.state().unavailable = silent;
         let began = Instant::now();
-        patient(&memory).source.read(page(1), None, 0).await.unwrap_err();
+        let error = patient(&memory).source.read(page(1), None, 0).await.unwrap_err();
         assert_eq!(began.elapsed() >= PATIENCE, waits);
+        assert_eq!(error.to_string().contains("no node of the network answers"), !waits, "{error}");
     }
 }
 
