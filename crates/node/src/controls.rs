@@ -104,6 +104,11 @@ pub fn ask_to_leave(dir: &Path) -> io::Result<()> {
     set_paused(dir, false)
 }
 
+/// Whether that request still stands.
+pub fn is_asked_to_leave(dir: &Path) -> bool {
+    dir.join(LEAVE).exists()
+}
+
 /// Lets the node in `dir`, which has left, join again at its next start.
 pub fn take_back_leave(dir: &Path) -> io::Result<()> {
     remove(dir, LEAVE)?;

@@ -24,8 +24,8 @@ mod tap;
 
 pub use config::Config;
 pub use controls::{
-    Limit, UNLIMITED, allow_updates, ask_to_leave, is_paused, set_capacity, set_paused,
-    take_back_leave, updates_allowed,
+    Limit, UNLIMITED, allow_updates, ask_to_leave, is_asked_to_leave, is_paused, set_capacity,
+    set_paused, take_back_leave, updates_allowed,
 };
 pub use errands::{Errands, Excuse, Surroundings};
 pub use ledger::Month;

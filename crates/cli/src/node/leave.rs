@@ -14,6 +14,8 @@ use crate::console::{Console, Exit, count, note, quoted};
 
 /// The last step takes a second or two, unless the section has no quorum.
 const LAST_STEP: Duration = Duration::from_secs(60);
+/// How long a node may take to start again for an update.
+const RESTART: Duration = Duration::from_secs(15);
 /// Where a node's folder has the copies that are set aside.
 const DAMAGED: &str = "damaged";
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -31,8 +33,21 @@ pub async fn leave(dir: &Path, console: Console) -> Result<()> {
     note(format_args!("Leaving: the node has {}", count(status.custody.chunks, "chunk")));
 
     let (mut shown, mut since) = (String::new(), Instant::now());
-    while runs(&status) {
+    let (mut last_ran, mut was_down) = (Instant::now(), false);
+    loop {
+        let is_running = runs(&status);
         let latest = Status::read(dir)?;
+        if is_running {
+            last_ran = Instant::now();
+        } else if latest.has_left_for_good() {
+            break;
+        }
+        was_down |= !is_running;
+        // Its owner's next start takes the request back, and an update's does not.
+        ensure!(
+            !was_down || sectionstore_node::is_asked_to_leave(dir) && last_ran.elapsed() < RESTART,
+            "the node stopped before it had left: its section will find it missing"
+        );
         if let Some(NodeProblem { what, advice }) = unreadable(dir, &latest) {
             let files = Vec::from_iter(latest.unreadable.iter().map(|it| file_of(dir, it)));
             let files = Vec::from_iter(files.iter().map(|file| file.display().to_string()));
@@ -57,8 +72,6 @@ pub async fn leave(dir: &Path, console: Console) -> Result<()> {
         );
         sleep(LOOK_EVERY).await;
     }
-    let left = Status::read(dir)?.has_left_for_good();
-    ensure!(left, "the node stopped before it had left: its section will find it missing");
     note(format_args!("The node has left. Its folder is as it was. To rejoin:\n  {start}"));
     if console.json {
         console.report(&json!({ "left": true, "unreadable": [] }), "")?;

@@ -251,3 +251,23 @@ fn a_leaver_says_that_it_waits_for_more_nodes_and_goes_once_one_has_joined() -> 
     shell.run(&dev(&network, "add 1"))?;
     leave.says("The node has left").map(drop)
 }
+
+/// The node starts as its launcher would start it.
+#[test]
+fn leave_goes_on_with_a_node_that_restarts_for_an_update() -> Result<()> {
+    let network = start("--nodes 5 --elders 4 --gateways 0");
+    let (leaver, shell) = (network.nodes()?.remove(2), Shell::of(&network));
+    let leave = shell.spawn(&format!("node leave --dir {}", leaver.dir.display()), "leave.log");
+    leave.says("too few nodes would stay in its section")?;
+    network.kill(&leaver)?;
+    wait_until("its end", || Ok(network.dev()?.nodes.iter().any(|it| it.state == "killed")))?;
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    let mut updated = shell.command(&format!("node --dir {}", leaver.dir.display()));
+    updated
+        .env("SECTIONSTORE_LAUNCHED_AS", env!("CARGO_PKG_VERSION"))
+        .env("SECTIONSTORE_LAUNCHED_AGAIN", "1");
+    updated.stdin(std::process::Stdio::piped());
+    let _updated = shell.start(updated, "node.log");
+    shell.run(&dev(&network, "add 1"))?;
+    leave.says("The node has left").map(drop)
+}
