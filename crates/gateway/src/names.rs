@@ -48,6 +48,8 @@ const ASKED_BITS: u8 = 14;
 const FETCH_WITHIN: Duration = Duration::from_secs(2);
 /// For the first sight of a section, if most of its nodes are dark. It leaves half of a request's time for the rest.
 const FIND_WITHIN: Duration = Duration::from_secs(10);
+/// A disk that hangs must not stop new versions.
+const SAVE_WITHIN: Duration = Duration::from_secs(1);
 const RECORDS_AT_ONCE: usize = 32;
 /// Anyone can ask for a name that does not exist, so only so many such requests ask the network.
 const LOOKUPS_AT_ONCE: usize = 8;
@@ -412,7 +414,7 @@ impl Names {
             Vec::from_iter(moved.map(|(_, head)| head.record))
         };
         if !moved.is_empty() {
-            self.client.save_map().await;
+            self.save_map().await;
         }
         let all = stream::iter(moved).for_each_concurrent(RECORDS_AT_ONCE, |record| async move {
             match reader.version(record).await {
@@ -424,6 +426,12 @@ impl Names {
         heads
     }
 
+    async fn save_map(&self) {
+        if timeout(SAVE_WITHIN, self.client.save_map()).await.is_err() {
+            warn!("the disk of the saved map is slow, so a version is served before it is saved");
+        }
+    }
+
     async fn save_and_note(
         &self,
         version: CollectionVersion,
@@ -431,7 +439,7 @@ impl Names {
         asked: Instant,
     ) {
         if self.state().seen.get(version.name()).is_none_or(|seen| seen.version != version) {
-            self.client.save_map().await;
+            self.save_map().await;
         }
         self.note(version, generation, asked);
     }
