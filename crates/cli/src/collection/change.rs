@@ -281,6 +281,9 @@ impl CollectionChange {
                 for path in paths {
                     stored.push((edit.as_stored(path).await?, None));
                 }
+                // What lies in a folder goes before that folder does.
+                stored.sort_by(|a, b| b.0.cmp(&a.0));
+                stored.dedup_by(|a, b| a.0 == b.0);
                 stored
             }
             Self::Move { from, to } => {
