@@ -11,3 +11,5 @@
 **Test.** `outage` in `s3_faults.py`.
 
 **Cost.** After a 503, some of the keys may be gone. A repeated request with ETags can then get an error for those.
+
+A test of this fix found that one key's own 501 then failed the whole batch, after the others were deleted. That is a row again, which `s3_calls.py` checks.

@@ -180,6 +180,8 @@ def listings() -> None:
                 same((prefix, cut, listed(prefix, cut, size, call)), (prefix, cut, expected))
     ONE.delete_objects(Bucket="sample", Delete={"Objects": [{"Key": key} for key in keys if key != "l/a.b/"]})
     same(listed("l/"), ["l/a.b/"])
+    batch = ONE.delete_objects(Bucket="sample", Delete={"Objects": [{"Key": "l/a.b/", "Size": 0}]})
+    same([row["Code"] for row in batch["Errors"]], ["NotImplemented"])
 
 
 def refusals() -> None:

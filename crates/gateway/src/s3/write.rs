@@ -170,7 +170,11 @@ impl Store {
         .await;
         // Few programs look for errors in a 200, and none tries again for them. Deletions can be repeated.
         let is_passing = |it: &&Refusal| {
-            it.status.or(it.code.status_code()).is_some_and(|status| status.is_server_error())
+            it.code != S3ErrorCode::NotImplemented
+                && it
+                    .status
+                    .or(it.code.status_code())
+                    .is_some_and(|status| status.is_server_error())
         };
         if let Some(refusal) = answers.iter().filter_map(|it| it.as_ref().err()).find(is_passing) {
             return Err(refusal.clone());
