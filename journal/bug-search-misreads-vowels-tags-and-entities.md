@@ -12,3 +12,5 @@
 
 **Cost.** Indexes are made anew. Spellings that differ in a vowel or a nasal sign no longer find each other, and such names sort by their vowels too. A virama and Thai's tone marks still count as accents.
 A folder with such an entity never has a complete search.
+
+A test of this fix found that `&amp;amp;`, or `&nbsp;` in CDATA, then kept searches incomplete for good. Only an entity that the tokenizer does not know now counts (`twice.xml` in `a_text_that_cannot_be_read_whole…`).

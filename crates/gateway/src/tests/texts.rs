@@ -170,6 +170,7 @@ async fn a_text_that_cannot_be_read_whole_makes_searches_of_its_folder_incomplet
         ("c/own.xml", b"<!DOCTYPE a [<!ENTITY q 'quay'>]><a>&q;</a>".into()),
         ("e/dtd.xml", b"<!DOCTYPE a SYSTEM 'a.dtd'><a>&q;</a>".into()),
         ("d/known.xml", b"<!DOCTYPE a SYSTEM 'a.dtd'><a>M&uuml;ller &amp;c;</a>".into()),
+        ("d/twice.xml", b"<!DOCTYPE a SYSTEM 'a.dtd'><a>&amp;amp; <![CDATA[&nbsp;]]></a>".into()),
         ("d/._cut.xml", b"\0\x05\x16\x07\0\x02\0\0Mac OS X".into()),
         ("d/cut.xml", [&b"<a>quay "[..], &[0; 1000]].concat()),
     ];

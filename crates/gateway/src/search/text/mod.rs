@@ -156,8 +156,7 @@ impl Format {
     }
 
     fn read(self, text: &str) -> Words {
-        let joined = Reading { joins_lines: true, ..Reading::default() };
-        let mut words = Words { shown: Reading::default(), joined, doubt: None, unsure: None };
+        let mut words = no_words();
         match self {
             Self::Plain => words.push(text),
             Self::Html | Self::Xml => markup::read(text, matches!(self, Self::Html), &mut words),
@@ -174,13 +173,25 @@ impl Format {
     }
 }
 
+fn no_words() -> Words {
+    let joined = Reading { joins_lines: true, ..Reading::default() };
+    Words { shown: Reading::default(), joined, doubt: None, unsure: None }
+}
+
 /// Whether an entity in `source` is `shown` as it stands. `&amp;c;` only looks like one once it is shown.
 fn has_unknown_entity(source: &str, shown: &str) -> bool {
     fn entities(text: &str) -> impl Iterator<Item = &str> {
         let names = text.split('&').skip(1).filter_map(|rest| Some(rest.split_once(';')?.0));
         names.filter(|name| !name.is_empty() && !name.contains(' '))
     }
-    let shown: HashSet<_> = entities(shown).collect();
+    // `&amp;amp;` and CDATA also show entities that the tokenizer knows.
+    let is_unknown = |name: &&str| {
+        let (entity, mut words) = (format!("&{name};"), no_words());
+        markup::read(&entity, false, &mut words);
+        words.shown.text.contains(&entity)
+    };
+    let mut shown: HashSet<_> = entities(shown).collect();
+    shown.retain(is_unknown);
     !shown.is_empty() && entities(source).any(|name| shown.contains(name))
 }
 
