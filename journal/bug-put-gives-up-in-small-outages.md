@@ -1,6 +1,6 @@
 # `put` gave up although it had patience left
 
-Found by an independent test of the core. 0.4.0 has both cases.
+Found by an independent test of the core. 0.4.0 has all three cases.
 
 ## At a node that is back before the others
 
@@ -16,8 +16,20 @@ Found by an independent test of the core. 0.4.0 has both cases.
 
 ## With fewer than five adults
 
-**Open, and no fix was tried.** Two of six nodes were off, and had been removed. `put` failed after 4 s with "add nodes", and they were back 40 s later.
+**Fixed.** Two of six nodes were off, and had been removed. `put` failed after 4 s with "add nodes", and they were back 40 s later.
 
-**Cause.** A run that has saved nothing gives too few adults no patience, so that a young network's founder is told at once. It does not look at the section's departures.
+**Cause.** A run that has saved nothing gave too few adults no patience, so that a young network's founder is told at once.
 
-**Test.** `put_waits_for_the_fifth_adult_of_a_section_that_has_had_it` is expected to fail.
+**Fix.** If the section remembers a departure, the write's error is `TooFewInOutage`, which gets the usual patience.
+
+**Test.** `put_waits_for_the_fifth_adult_of_a_section_that_has_had_it`.
+
+## In silence before its first chunk
+
+**Fixed.** Found by independent tests of the clients and of the core. All nodes were paused for 30 s, or the publisher's link dropped, after `put` had had answers but before it had saved a chunk. It failed after 10 s.
+
+**Cause.** Silence got no patience until that transfer had saved something, as the ticket may be wrong.
+
+**Fix.** It gets patience once any node has answered in this run.
+
+**Test.** `silence_before_the_first_chunk_is_waited_for_if_some_node_has_answered`.

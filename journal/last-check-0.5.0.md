@@ -84,7 +84,7 @@ An earlier tester's storm on the default settings mixes every kind of request. T
 | 70101 | 53 | 127 | 4,349 | 569 | **D158:** one of 83 `get`s failed at once |
 | 70102 | 24 | 64 | 4,109 | 523 | **D40:** one of 400 writes got its 503 after 65 s |
 
-That `get` said that no node had a chunk which five had acknowledged 22 s before. Some nodes were cut off from each other, and none of the five had been killed. Every later read of it succeeded. It is not traced, and has no test.
+That `get` said that no node had a chunk which five had acknowledged 22 s before. Some nodes were cut off from each other, and none of the five had been killed. Every later read of it succeeded. It has since been [traced and fixed](bug-get-gives-up-in-an-outage.md).
 
 The storm on the default settings that `.ci/run` now has passed there, and in two of three trials on three crowded cores. In the third, 67 of 128 nodes were not yet admitted after 177 s, which is H12.
 
