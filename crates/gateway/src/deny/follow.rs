@@ -23,7 +23,6 @@ use tracing::{error, info, warn};
 
 use super::list::ParsedList;
 use super::named::{Expansion, LeadsTo, NamedLine};
-use super::readings::{self, Readings};
 use super::{DenyList, Reach, Walk, saved, unless_withdrawn};
 use crate::metrics::Metrics;
 use crate::names::Names;
@@ -60,7 +59,7 @@ pub(super) struct DenyFollower<'a> {
     /// Those of the stored paths that may have a twin in a page that is unavailable.
     unspelt: HashSet<Location>,
     /// What else each line of the file may have meant, unless that has been put in force.
-    readings: HashMap<usize, Readings>,
+    parts: HashMap<usize, Vec<Reference>>,
     /// Those in force that start with a name, each with its number if it is in the file.
     named: HashMap<NamedLine, (Option<usize>, Expansion)>,
     /// How many lines of the file are malformed or in doubt.
@@ -91,7 +90,7 @@ impl<'a> DenyFollower<'a> {
             written: HashMap::new(),
             stored: HashMap::new(),
             unspelt: HashSet::new(),
-            readings: HashMap::new(),
+            parts: HashMap::new(),
             named,
             malformed: 0,
             followed,
@@ -111,7 +110,7 @@ impl<'a> DenyFollower<'a> {
             let ParsedList {
                 places,
                 named,
-                readings,
+                parts,
                 mistakes,
                 is_unclear,
                 doubts,
@@ -129,7 +128,7 @@ impl<'a> DenyFollower<'a> {
             }
             self.stored.retain(|place, _| places.contains_key(place));
             (self.written, self.malformed) = (places, mistakes.len() + doubts.len());
-            self.readings = readings;
+            self.parts = parts;
             self.enforce_listed();
             self.list.denied_mut().is_unclear = is_unclear;
             if let Some(saved) = self.list.saved_in.as_ref().filter(|_| unended != known)
@@ -173,21 +172,17 @@ impl<'a> DenyFollower<'a> {
         self.publish_paths();
     }
 
-    /// Puts in force what each line may have meant that is malformed or leads nowhere, and says whether there is such a line.
-    /// The guesses are not in the file, so they are lifted once that has no mistake.
-    async fn enforce_guesses(&mut self) -> bool {
+    /// Puts in force the parts of each line that is malformed or leads nowhere, and says whether there are any.
+    /// They are not in the file, so they are lifted once that has no mistake.
+    fn enforce_parts(&mut self) -> bool {
         let places = self.lines.iter().filter(|line| line.target != Target::Absent);
         let named = self.named.values().filter(|(_, found)| !found.places.is_empty());
         let sound: HashSet<_> = (places.filter_map(|line| self.listed.get(&place(line)).copied()))
             .chain(named.filter_map(|(number, _)| *number))
             .collect();
-        let due = Vec::from_iter(self.readings.extract_if(|number, _| !sound.contains(number)));
-        let (lines, reader) = (Vec::from_iter(due.iter().map(|(_, it)| it)), self.reader());
-        let existing = readings::existing(lines.into_iter(), self.names, &reader).await;
+        let due = Vec::from_iter(self.parts.extract_if(|number, _| !sound.contains(number)));
         let mut in_force: HashSet<_> = self.lines.iter().map(place).collect();
-        let guesses = due.iter().map(|(at, line)| (at, line.guesses(&existing)));
-        for (number, part) in guesses.flat_map(|(at, all)| all.into_iter().map(move |it| (at, it)))
-        {
+        for (number, part) in due.iter().flat_map(|(at, all)| all.iter().map(move |it| (at, it))) {
             error!("line {number} of the deny list may have meant {part}, which is denied for now");
             let Reference { root, path } = part.clone();
             match root {
@@ -211,7 +206,7 @@ impl<'a> DenyFollower<'a> {
             moved.mark_unchanged();
             self.takedowns = self.list.takedowns();
             let mut unresolved = self.resolve().await;
-            if unresolved > 0 && self.enforce_guesses().await {
+            if unresolved > 0 && self.enforce_parts() {
                 unresolved = self.resolve().await;
             }
             // The search may take long, and the alert must not wait for it or lapse during it.

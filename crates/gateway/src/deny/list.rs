@@ -1,19 +1,23 @@
 //! What the deny list's file says. No line is passed over unless it is blank or a comment.
 //!
 //! Nearly anything is a well-formed path, so a line is first taken as it stands. Only if it then names nothing do
-//! its other [`Readings`] count.
+//! its [`parts`] count: the record in a line that has a remark, quotes or a second line run into it.
 
 use std::collections::HashMap;
 use std::io::ErrorKind;
+use std::iter::successors;
 use std::path::Path;
 
 use sectionstore_client::text::{self, NOT_UTF8, UNDECODED};
 use sectionstore_client::{Name, Reference, Root};
 
 use super::named::NamedLine;
-use super::readings::{Readings, starts};
 use crate::place::Location;
 
+/// The most places in one line at which a record's name is taken to begin, and to end.
+const MOST_CUTS: usize = 8;
+/// So many may follow a record's name, as in `").`.
+const MOST_SIGNS: usize = 4;
 /// A longer word may be a link that has lost its start.
 const LONGEST_WORD: usize = 40;
 
@@ -23,7 +27,7 @@ pub(super) struct ParsedList {
     pub places: HashMap<Location, usize>,
     pub named: HashMap<NamedLine, usize>,
     /// What else each line may have meant, by its number.
-    pub readings: HashMap<usize, Readings>,
+    pub parts: HashMap<usize, Vec<Reference>>,
     /// The lines that are malformed, or why the file cannot be read.
     pub mistakes: Vec<String>,
     /// Whether one of those may have been meant for any record.
@@ -64,16 +68,16 @@ impl ParsedList {
 
         for ((at, line), record) in lines.into_iter().zip(records) {
             let is_garbled = |it: &str| it.contains('\0') || has_errors && it.contains(UNDECODED);
-            let is_new = |it: &Reference| !is_garbled(&it.path) && Ok(it) != record.as_ref();
-            let readings = Readings::of(line, &names, is_new);
+            let mut parts = parts(line, &names);
+            parts.retain(|part| !is_garbled(&part.path) && Ok(part) != record.as_ref());
             match if is_garbled(line) { Err(NOT_UTF8.into()) } else { record } {
                 Ok(record) => list.add(record, at),
                 Err(why) => {
                     list.mistakes.push(format!("line {at} of {name} {why}"));
-                    list.is_unclear |= is_garbled(line) || readings.is_none() && !is_prose(line);
+                    list.is_unclear |= is_garbled(line) || parts.is_empty() && !is_prose(line);
                 }
             }
-            list.readings.extend(readings.map(|it| (at, it)));
+            list.parts.extend((!parts.is_empty()).then_some((at, parts)));
         }
 
         let last = text.rsplit('\n').next().unwrap_or_default().trim_start_matches(text::is_blank);
@@ -114,7 +118,7 @@ impl ParsedList {
     }
 }
 
-pub(super) fn parse(line: &str) -> Result<Reference, String> {
+fn parse(line: &str) -> Result<Reference, String> {
     let record: Reference = line.parse().map_err(|cause| format!("names no record ({cause})"))?;
     // A mistyped link may well be a name, and would take nothing down.
     if matches!(record.root, Root::Name(_, None)) && !line.contains('/') {
@@ -127,6 +131,56 @@ pub(super) fn parse(line: &str) -> Result<Reference, String> {
 fn is_prose(line: &str) -> bool {
     let is_plain = |word: &str| word.len() <= LONGEST_WORD && !Name::is_link(word);
     line.contains(' ') && !line.contains(['/', '\\']) && line.split(' ').all(is_plain)
+}
+
+/// Where in `line` a link, a URL, or a path in one of `names` may begin.
+fn starts(line: &str, names: &[String]) -> Vec<usize> {
+    let found = |start: &str| Vec::from_iter(line.match_indices(start).map(|(at, _)| at));
+    let words = names.iter().flat_map(|name| [format!("{name}/"), format!("{name}@")]);
+    let words = words.chain(["link1".into()]).flat_map(|word| found(&word));
+    // A URL without its host. Elsewhere, `a` and `c` are a path's folders.
+    let routes = names.iter().map(|name| format!("/c/{name}")).chain(["/a/link1".into()]);
+    let route = routes.flat_map(|route| found(&route)).filter(|at| line.find('/') == Some(*at));
+    let urls = ["http://", "https://"].into_iter().flat_map(found).chain(route);
+    let mut starts = Vec::from_iter(words.filter(|at| !line[..*at].ends_with('/')).chain(urls));
+    starts.sort_unstable();
+    starts.truncate(MOST_CUTS);
+    starts
+}
+
+/// The records that `line` names from some start on, up to another start, a remark, or a spreadsheet's next cell.
+fn parts(line: &str, names: &[String]) -> Vec<Reference> {
+    let starts = starts(line, names);
+    let ends = line.match_indices(['\t', '#', ',', ';']).map(|(at, _)| at).take(MOST_CUTS);
+    // A file's name may begin with any of those, and its folder is not meant.
+    let ends = ends.filter(|at| !line[..*at].ends_with('/') || line[*at..].len() == 1);
+    let ends = Vec::from_iter(ends.chain(starts.iter().copied()).chain([line.len()]));
+    let mut parts = Vec::new();
+    for start in [0].iter().chain(&starts) {
+        for part in ends.iter().filter_map(|end| line.get(*start..*end)) {
+            let part = part.trim_matches(|c| text::is_blank(c) || "\"'“”<>".contains(c));
+            let is_link = |word: &&str| Name::is_link(word) && !word.contains('/');
+            let part = part.split(' ').next().filter(is_link).unwrap_or(part);
+            for part in [part].into_iter().chain(beginnings(part)) {
+                parts.extend(parse(part).ok().filter(|part| !parts.contains(part)));
+            }
+        }
+    }
+    parts
+}
+
+/// What may be the path or URL with which `text` begins, if a remark or a sentence's signs follow that.
+fn beginnings(text: &str) -> impl Iterator<Item = &str> {
+    // A copied URL has no space. In a path, a sign after a slash is more likely a slip than a folder's end.
+    let is_url = text.starts_with("http://") || text.starts_with("https://");
+    let spaces = text.match_indices(text::is_blank).map(|(at, _)| at);
+    let ends = spaces.take(MOST_CUTS).chain([text.len()]).take(if is_url { 1 } else { usize::MAX });
+    let is_sign = |c: char| c != '/' && c != UNDECODED && !c.is_alphanumeric();
+    let shorter = move |end| {
+        successors(Some(&text[..end]), move |it| it.strip_suffix(is_sign)).take(MOST_SIGNS + 1)
+    };
+    let is_end = move |it: &str| !it.ends_with('/') || text[it.len()..].starts_with(text::is_blank);
+    ends.flat_map(shorter).filter(move |it| it.contains('/') && (is_url || is_end(it)))
 }
 
 /// The record with which `comment` ends, and whether a word or a sentence runs into it, which no writer of a

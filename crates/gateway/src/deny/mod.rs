@@ -16,7 +16,6 @@ mod list;
 mod moves;
 mod named;
 mod notices;
-mod readings;
 mod saved;
 mod verdict;
 
