@@ -14,3 +14,4 @@
 A folder with such an entity never has a complete search.
 
 A test of this fix found that `&amp;amp;`, or `&nbsp;` in CDATA, then kept searches incomplete for good. Only an entity that the tokenizer does not know now counts (`twice.xml` in `a_text_that_cannot_be_read_whole…`).
+It also found that `&copyright;` escaped the doubt, as the tokenizer decodes `&copy`, and that a stray `<б` hid the words after it. The source's names are now judged, and such a tag needs its `>` (`copy.xml` and `d.xml` in those tests).

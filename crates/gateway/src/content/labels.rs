@@ -39,7 +39,9 @@ impl Labels {
         }
         let mime = media::kind(named, start);
         let mut label = media::labelled(mime, start);
-        if label.ends_with("utf-8") && start.is_ascii() && file.bytes() > start.len() as u64 {
+        // Its last three bytes may be a part of a character.
+        let start = &start[..start.len().saturating_sub(3)];
+        if label.ends_with("utf-8") && start.is_ascii() && file.bytes() > key.2 as u64 {
             let search = beyond_ascii(download(file.bytes().min(MOST_ASCII_BYTES)));
             label = match Box::pin(timeout_at(deadline, search)).await {
                 Ok(Ok(Some(later))) => media::labelled(mime, &[start, &later].concat()),

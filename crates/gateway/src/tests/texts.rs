@@ -65,6 +65,7 @@ async fn an_xml_element_is_markup_whatever_letter_its_name_begins_with() {
         ("a.xml", "<r><Имя>Иван</Имя> <Фамилия источник='Петров'>Иванов</Фамилия></r>"),
         ("b.xml", "<r><Überschrift>Иван</Überschrift>Иванов<_Петров/></r>"),
         ("c.xml", "<r><![CDATA[<Иван Иванов>]]><Éditeur a='Петров'/></r>"),
+        ("d.xml", "<r>а <б Иван Иванов</r>"),
     ];
     finds_all(&files, "\"Иван Иванов\"").await;
     let site = Site::new(8, 64).await;
@@ -169,6 +170,7 @@ async fn a_text_that_cannot_be_read_whole_makes_searches_of_its_folder_incomplet
         ("b/wide.txt", b"q\0u\0a\0y\0".into()),
         ("c/own.xml", b"<!DOCTYPE a [<!ENTITY q 'quay'>]><a>&q;</a>".into()),
         ("e/dtd.xml", b"<!DOCTYPE a SYSTEM 'a.dtd'><a>&q;</a>".into()),
+        ("f/copy.xml", b"<!DOCTYPE a [<!ENTITY copyright 'quay'>]><a>&copyright;</a>".into()),
         ("d/known.xml", b"<!DOCTYPE a SYSTEM 'a.dtd'><a>M&uuml;ller &amp;c;</a>".into()),
         ("d/twice.xml", b"<!DOCTYPE a SYSTEM 'a.dtd'><a>&amp;amp; <![CDATA[&nbsp;]]></a>".into()),
         ("d/._cut.xml", b"\0\x05\x16\x07\0\x02\0\0Mac OS X".into()),
@@ -176,7 +178,7 @@ async fn a_text_that_cannot_be_read_whole_makes_searches_of_its_folder_incomplet
     ];
     let top = site.rolls(&site.folder(&files).await);
     assert_eq!(site.paths(&format!("{top}d/"), "quay").await, ["cut.xml"]);
-    for folder in ["a", "b", "c", "e"] {
+    for folder in ["a", "b", "c", "e", "f"] {
         assert_eq!(site.search(&format!("{top}{folder}/"), "quay").await["complete"], false);
     }
 }
@@ -347,6 +349,8 @@ async fn a_text_whose_first_accent_comes_late_is_not_labelled_with_a_wrong_encod
         // The accent is the last byte of a piece.
         (65_535, b"\xe9t\xe9 dernier\n", "text/csv; charset=windows-1252"),
         (65_535, "été dernier\n".as_bytes(), "text/csv; charset=utf-8"),
+        (32_767, b"\xe9t\xe9 dernier\n", "text/csv; charset=windows-1252"),
+        (32_767, "été dernier\n".as_bytes(), "text/csv; charset=utf-8"),
         (1 << 20, old, "text/csv"),
     ] {
         let rows = b"Smith,Whitby\n".iter().cycle().take(ascii).chain(last).copied();

@@ -44,6 +44,7 @@ fn with_ascii_tags(xml: &str) -> Cow<'_, str> {
             text_until = at + rest.find("]]>").unwrap_or(rest.len());
         } else if !is_text
             && name.starts_with(|c: char| c == '_' || !c.is_ascii() && c.is_alphabetic())
+            && name.matches(['<', '>']).next() == Some(">")
         {
             let start = xml.len() - name.len();
             changed.extend([&xml[copied..start], "x:"]);

@@ -178,21 +178,21 @@ fn no_words() -> Words {
     Words { shown: Reading::default(), joined, doubt: None, unsure: None }
 }
 
-/// Whether an entity in `source` is `shown` as it stands. `&amp;c;` only looks like one once it is shown.
+/// Whether `source` has an entity that the tokenizer does not know, where it is `shown`.
 fn has_unknown_entity(source: &str, shown: &str) -> bool {
-    fn entities(text: &str) -> impl Iterator<Item = &str> {
-        let names = text.split('&').skip(1).filter_map(|rest| Some(rest.split_once(';')?.0));
-        names.filter(|name| !name.is_empty() && !name.contains(' '))
-    }
-    // `&amp;amp;` and CDATA also show entities that the tokenizer knows.
-    let is_unknown = |name: &&str| {
-        let (entity, mut words) = (format!("&{name};"), no_words());
-        markup::read(&entity, false, &mut words);
-        words.shown.text.contains(&entity)
+    /// Each is sought in all of `shown`, so a text with more is simply doubted.
+    const MOST_SOUGHT: usize = 16;
+    let is_name = |it: &&str| it.chars().all(|c| c.is_alphanumeric() || "._-:".contains(c));
+    let names = source.split('&').skip(1).filter_map(|rest| Some(rest.split_once(';')?.0));
+    let names: HashSet<_> = names.filter(|it| !it.is_empty()).filter(is_name).collect();
+    // An unknown one keeps its semicolon, although `&copyright;` becomes `©right;`.
+    let left_over = |name| {
+        let mut words = no_words();
+        markup::read(&format!("&{name};"), false, &mut words);
+        Some(words.shown.text.trim().to_owned()).filter(|it| it.len() > 1 && it.ends_with(';'))
     };
-    let mut shown: HashSet<_> = entities(shown).collect();
-    shown.retain(is_unknown);
-    !shown.is_empty() && entities(source).any(|name| shown.contains(name))
+    let mut unknown = names.into_iter().filter_map(left_over).enumerate();
+    unknown.any(|(nth, it)| nth >= MOST_SOUGHT || shown.contains(&it))
 }
 
 /// Many programs write `ü` as `\u00fc`. All that stands between two quotes is taken for a string, so that a stray
