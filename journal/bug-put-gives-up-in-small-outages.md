@@ -20,7 +20,8 @@ Found by an independent test of the core. 0.4.0 has all three cases.
 
 **Cause.** A run that has saved nothing gave too few adults no patience, so that a young network's founder is told at once.
 
-**Fix.** If the section remembers a departure, the write's error is `TooFewInOutage`, which gets the usual patience.
+**Fix.** If the section remembers a departure, and would have five members without it, the write's error is `TooFewInOutage`, which gets the usual patience.
+The first fix lacked that count, and a test of it waited in a young network of four (`a_section_that_has_never_had_five_members_waits_for_nobody`).
 
 **Test.** `put_waits_for_the_fifth_adult_of_a_section_that_has_had_it`.
 
@@ -33,3 +34,5 @@ Found by an independent test of the core. 0.4.0 has all three cases.
 **Fix.** It gets patience once any node has answered in this run.
 
 **Test.** `silence_before_the_first_chunk_is_waited_for_if_some_node_has_answered`.
+
+The first question, for the takedowns, had the same gap: `the_question_for_the_takedowns_outlasts_silence_once_a_node_has_answered`.

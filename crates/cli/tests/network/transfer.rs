@@ -371,3 +371,19 @@ fn put_waits_for_the_fifth_adult_of_a_section_that_has_had_it() {
     assert!(said.contains("fewer than 5 adults"), "{said}");
     assert!(began.elapsed().as_secs() >= 40, "put has not waited");
 }
+
+#[test]
+fn the_question_for_the_takedowns_outlasts_silence_once_a_node_has_answered() -> Result<()> {
+    let network = start("--nodes 5 --elders 1 --gateways 0");
+    let (ticket, patience) = (network.dev()?.ticket.parse()?, std::time::Duration::from_secs(45));
+    tokio::runtime::Runtime::new()?.block_on(async {
+        let client = sectionstore_client::Client::connect(&ticket, None).await?;
+        client.fresh_takedowns().await?;
+        network.nodes()?.iter().try_for_each(|node| network.kill(node))?;
+        wait_until("their end", || Ok(network.dev()?.nodes.iter().all(|it| it.state == "killed")))?;
+        let began = std::time::Instant::now();
+        let error = client.with_patience(patience, |_| {}).fresh_takedowns().await.unwrap_err();
+        assert!(began.elapsed() >= patience, "after {:?}: {error}", began.elapsed());
+        Ok(())
+    })
+}

@@ -124,7 +124,9 @@ impl Client {
         let (mut waiting, hasty) = (self.begin_wait(), self.without_patience());
         loop {
             match hasty.search_for_takedowns().await {
-                Err(cause @ Error::Lookup(why)) if why != LookupError::NoAnswer => {
+                Err(cause @ Error::Lookup(why))
+                    if why != LookupError::NoAnswer || self.has_been_answered().await =>
+                {
                     if !waiting.outlasts(Address([0; 32]), &cause).await {
                         return Err(cause);
                     }

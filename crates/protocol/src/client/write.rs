@@ -621,10 +621,7 @@ impl Write {
                 (Ok(()), None) => WriteError::Lookup(LookupError::NoRoute),
                 (Ok(()), Some(section)) if section.sealed => WriteError::Sealed,
                 (Ok(()), Some(section)) if section.takes_writes() => WriteError::FounderNotRetired,
-                (Ok(()), Some(section)) if section.departures.is_empty() => {
-                    WriteError::TooFewAdults
-                }
-                (Ok(()), Some(_)) => WriteError::TooFewInOutage,
+                (Ok(()), Some(section)) => too_few(section),
             };
         };
         let keys: Vec<_> = section.holders(address).into_iter().map(|(_, key)| key).collect();
@@ -661,4 +658,14 @@ fn is_still_held(proof: &WriteProof, holders: &BTreeMap<PublicKey, Holder>) -> b
 
 fn writable<'a>(map: &'a Map, address: &Address) -> Option<&'a Section> {
     map.section(address).filter(|section| section.takes_writes() && map.is_past_founding(address))
+}
+
+/// Why a section with under five adults takes no writes.
+pub(super) fn too_few(section: &Section) -> WriteError {
+    let gone = section.departures.iter().map(|it| &it.address);
+    let known: BTreeSet<_> = gone.chain(section.members.keys()).collect();
+    match section.departures.is_empty() || known.len() < HOLDERS {
+        true => WriteError::TooFewAdults,
+        false => WriteError::TooFewInOutage,
+    }
 }

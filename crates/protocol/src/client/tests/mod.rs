@@ -261,7 +261,7 @@ fn a_write_is_not_saved_in_a_generation_that_is_sealed_or_has_four_adults() {
         let by_distance = world.section.closest(&world.chunk(0).0, 8);
         world.remove(&by_distance[4..]);
     }));
-    assert_eq!(result, Err(WriteError::TooFewAdults));
+    assert_eq!(result, Err(WriteError::TooFewInOutage));
 
     let mut world = World::new(30);
     world.decide(world.cast.succession(&world.section).unwrap());
@@ -393,4 +393,13 @@ fn a_proof_is_refused_from_a_section_that_is_sealed_or_does_not_cover_the_chunk(
         let proof = proof(&world, section, &section.holders(&world.chunk(0).0));
         assert_eq!(proof.verify(&world.cast.network), expected);
     }
+}
+
+#[test]
+fn a_section_that_has_never_had_five_members_waits_for_nobody() {
+    let mut cast = crate::testing::Cast::new(crate::Params::default());
+    let section = cast.grow(&Section::genesis(&cast.network), 1..4).1;
+    let removal = cast.find(&section, &[Observation::Unreachable(cast.address(1))]);
+    let section = cast.decide(&section, removal).1.remove(0);
+    assert_eq!(super::write::too_few(&cast.grow(&section, [1]).1), WriteError::TooFewAdults);
 }
