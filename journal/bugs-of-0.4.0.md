@@ -20,6 +20,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A backup listed a purged record as withdrawn](bug-backup-lists-a-purged-record-as-withdrawn.md)
 - [A backup of 0.4.0 passed for the newest](bug-backup-of-0.4.0-passes-for-the-newest.md)
 - [One bad sector in the index aborted the gateway](bug-bad-sector-in-the-index-kills-the-gateway.md)
+- [DeleteObjects got 200 in an outage](bug-batch-delete-says-200-in-an-outage.md)
 - [A blackout just after a version hides the whole name](bug-blackout-after-a-version-hides-the-whole-name.md)
 - [An honest grant's bookmark went with a stolen grant](bug-bookmark-goes-with-a-stolen-grant.md)
 - [The census believed a stale minority](bug-census-believes-a-stale-minority.md)
@@ -35,6 +36,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [`/copies` failed after a withdrawal](bug-copies-page-fails-after-a-withdrawal.md)
 - [A copy of lost bytes got 200](bug-copy-of-lost-bytes-gets-200.md)
 - [`cp` ignored `--patience`](bug-cp-ignores-its-patience.md)
+- [Repair is late while a crowd joins on slow links](bug-crowds.md)
 - [A section that is cut off takes a revoked grant's writes](bug-cut-off-section-takes-a-revoked-grants-writes.md)
 - [A cut ZIP opened as the ZIP within it](bug-cut-zip-opens-as-another.md)
 - [A date before 1970 aborted a node](bug-date-before-1970-aborts-a-node.md)
@@ -69,6 +71,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A power cut undid a fork alarm](bug-fork-alarm-is-undone-by-a-power-cut.md)
 - [A gathered purge forgot its `--spare`](bug-gathered-purge-forgets-its-spare.md)
 - [`get` gave up in an outage that left one node](bug-get-gives-up-if-one-node-is-left.md)
+- [`get` gave up in outages that it should outlast](bug-get-gives-up-in-an-outage.md)
 - [`get` gave up while a file's keepers were off](bug-get-gives-up-while-keepers-are-off.md)
 - [A read-only half file blocked `get`](bug-get-is-blocked-by-a-read-only-half-file.md)
 - [`get` was blocked by its own half files](bug-get-is-blocked-by-its-own-half-files.md)
@@ -108,6 +111,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A completion's late failure was no XML](bug-late-failure-of-a-completion-is-no-xml.md)
 - [A late list took 30 s for each hop](bug-late-lists.md)
 - [A restart forgot a late re-founding](bug-late-order-is-forgotten.md)
+- [`node leave` reported a failure while the node left](bug-leave-fails-at-an-update.md)
 - [A leaver forgot a file that had failed at its start](bug-leaver-forgets-a-file-that-failed-at-its-start.md)
 - [A node whose `chunks` was moved away left at once](bug-leaver-forgets-moved-chunks.md)
 - [A node that had left rejoined at the next boot](bug-left-node-rejoins-under-its-unit.md)
@@ -145,7 +149,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A new node refused a disk that a desktop had only looked at](bug-node-refuses-a-desktops-empty-disk.md)
 - [A node without its journal called itself healthy](bug-node-without-its-journal-says-healthy.md)
 - [The node's page contradicted itself, and lost the keyboard's focus](bug-nodes-page-contradicts-itself.md)
-- [Odd images have wrong canvases, and a late accent a wrong label](bug-odd-images-and-late-accents.md)
+- [Odd images had wrong canvases, and a late accent a wrong label](bug-odd-images-and-late-accents.md)
 - [Any withdrawal made an old folder the newest](bug-old-copy-is-newest-after-any-withdrawal.md)
 - [A backup purged what a later purge had spared](bug-old-copy-purges-what-a-purge-spared.md)
 - [An old steward's folder brought back old settings](bug-old-folder-brings-back-settings.md)
@@ -208,6 +212,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [rclone cannot fetch a listing as JSON](bug-rclone-cannot-fetch-a-json-listing.md)
 - [rclone could not seek in a corrected file](bug-rclone-cannot-seek-in-a-corrected-file.md)
 - [`rclone check` passes a cut file in an outage](bug-rclone-check-passes-a-cut-file-in-an-outage.md)
+- [rclone gave nothing for a saved file, and exited with 0](bug-rclone-copies-nothing-and-succeeds.md)
 - [rclone fails behind several gateways](bug-rclone-fails-behind-several-gateways.md)
 - [rclone joined two versions if a change was undone during its run](bug-rclone-joins-two-versions-after-a-restore.md)
 - [rclone joined two versions through a redirect](bug-rclone-joins-two-versions-through-a-redirect.md)
@@ -251,6 +256,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [`rescue` wrote a bucket once for each lost race](bug-rescue-writes-a-bucket-once-for-each-lost-race.md)
 - [`rescue` wrote nothing of a collection that is larger than the disk](bug-rescue-writes-nothing-of-a-large-collection.md)
 - [A restarted desk replaced an invite that was in use](bug-restarted-desk-replaces-a-live-invite.md)
+- [A gateway that was killed went back a version](bug-restarted-gateway-goes-back.md)
 - [Restarted nodes forgot who hung in a bad release](bug-restarted-nodes-forget-who-hangs.md)
 - [A resting node left without proofs](bug-resting-node-leaves-without-proofs.md)
 - [Restoring a spared version closed its bucket](bug-restore-closes-the-bucket.md)
@@ -269,6 +275,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [Revoked keys changed uploads](bug-revoked-keys-change-uploads.md)
 - [A revoked volunteer returned by the desk](bug-revoked-volunteer-returns-by-the-desk.md)
 - [Revoking a node's key removed nobody](bug-revoking-a-nodes-key-removes-nobody.md)
+- [`rm` said that a saved path does not exist](bug-rm-misses-a-path-in-a-removed-folder.md)
 - [The root key's note held up a halt](bug-roots-note-blocks-a-halt.md)
 - [A part's rotten note was published](bug-rotten-note-of-a-part-is-published.md)
 - [A rotten part was published](bug-rotten-part-is-published.md)
@@ -283,6 +290,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [A complete search missed words in CDATA](bug-search-garbles-cdata.md)
 - [A complete search ignored declared encodings](bug-search-ignores-declared-encodings.md)
 - [A complete search lost the text after a script](bug-search-loses-html-after-a-script.md)
+- [Search misread vowels, XML's names, and a DTD's entities](bug-search-misreads-vowels-tags-and-entities.md)
 - [A search missed, for good, a text that was corrected while it was indexed](bug-search-misses-a-correction-made-while-indexing.md)
 - [A complete search misses more words](bug-search-misses-more-words.md)
 - [A complete search missed hOCR with a box for each letter](bug-search-misses-ocr-with-letter-boxes.md)
@@ -330,6 +338,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [Calls that S3 did not know destroyed the object](bug-unknown-calls-destroy-the-object.md)
 - [A record was taken for an edit's leftover](bug-unlisted-folder-taken-for-a-leftover.md)
 - [A holder that no new caller reaches said that it was healthy](bug-unreachable-holder-says-healthy.md)
+- [One unreadable version closes all outside the collection](bug-unread-lines.md)
 - [An unsigned read said 404](bug-unsigned-read-says-404.md)
 - [An update ended a node whose settings had been moved](bug-update-ends-a-node-whose-settings-have-moved.md)
 - [An update forgot a leave](bug-update-forgets-a-leave.md)

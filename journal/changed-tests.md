@@ -923,4 +923,6 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `a_backup_lifts_nothing_while_the_network_has_only_the_roots_half…` | It reaches its state through the library, as the command now refuses. It asserts that too. |
 | `a_signed_file_is_void_once_another_copy…` | **Laxer:** it is expected to fail, as its fix was undone. |
 | `a_put_that_has_reached_no_node_counts_from_that_run` | Its new case of a symbolic link has only the spelling with final slashes. |
-| The outside scenario `upkeep` | It runs `withdraw --again` before its last purge, with the same limits. Nobody else has read that. |
+| The outside scenario `upkeep` | It runs `withdraw --again` before its last purge, with the same limits. That was laxer, so it first checks that the honest withdrawal still stands. A second reader finds it stricter now. |
+| The set-ups of `a_re_founding_lifts_nothing…` and of `refound/missed.rs` | As strict. They wait for the spares' copies before five neighbours die. |
+| The tests of a fifth adult, a remark after a slash, a late accent, a JPEG's fill bytes, unreadable texts and S3's outage | Stricter. The first four are no longer expected to fail. |

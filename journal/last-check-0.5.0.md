@@ -65,8 +65,7 @@ Those on 2ca1607d had cores to spare.
 
 This has [since been traced](bug-crowds.md), and the suspicion below was wrong.
 
-`joiners` ran at seed 70002 on four commits, once each. A seed does not fix the keys, so this does not prove a trend. But repair looks **worse than on 0.4.0,** and we suspect the changes to slow uplinks after 73618f67. It is not traced, and no fix was tried.
-The simulator's crowd repairs in time, so only this scenario shows it, and CI has no test of it.
+`joiners` ran at seed 70002 on four commits, once each. A seed does not fix the keys, so this does not prove a trend. We suspected the changes to slow uplinks after 73618f67, but [the runs differed in their draws](bug-crowds.md).
 
 | commit | repair of 1,200 chunks | newcomers left of 50, after 187 s |
 |---|---|---|
