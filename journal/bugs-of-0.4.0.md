@@ -8,7 +8,7 @@ Each file says whether its bug is fixed. The [README](../README.md#known-issues)
 - [`put --add` published a scan under the name of its folder](bug-add-turns-a-folder-into-a-file.md)
 - [`put --add` undid a colleague's removal](bug-add-undoes-a-removal.md)
 - [A file from `put --add` could not be withdrawn](bug-added-file-cannot-be-withdrawn.md)
-- [`steward adopt` listed the parts of an open multipart upload](bug-adopt-lists-an-unfinished-upload.md)
+- [`steward adopt` lists the parts of an open multipart upload](bug-adopt-lists-an-unfinished-upload.md)
 - [A purge destroyed an adopted scan](bug-adopted-scan-is-purged.md)
 - [An allowance never renewed after a wrong first date](bug-allowance-never-renews-after-a-wrong-first-date.md)
 - [An allowance began anew with a wrong clock](bug-allowance-starts-anew-with-the-clock.md)

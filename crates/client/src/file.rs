@@ -17,7 +17,7 @@ use crate::manifest::{Emit, Manifest};
 use crate::{Error, FileLink, Flaw};
 
 /// Covers a typical record at the default chunk size, and keeps a link under 255 characters.
-pub(crate) const TOP_ROW: usize = 4;
+const TOP_ROW: usize = 4;
 
 /// The shape of files in one network.
 #[derive(Clone, Copy, Debug)]

@@ -54,8 +54,6 @@ pub struct Seeking {
     pub honest_before: u64,
     /// Chunks that an earlier purge has found under records which were listed since then.
     pub stolen: BTreeSet<Address>,
-    /// Chunks that have been adopted as files, and have turned out to be parts of an upload.
-    pub parts: BTreeSet<Address>,
     /// Whether every small file is read, as its bytes may also be the manifest of an unlisted record.
     pub is_thorough: bool,
     /// How long the members' lists may take, and then the search among them.
@@ -198,14 +196,6 @@ impl Nameless {
         })
     }
 
-    /// The chunks of full length that these `adopters` have listed as files by themselves.
-    pub fn full_pieces(&self, adopters: &[PublicKey]) -> HashSet<Address> {
-        let adopted = adopters.iter().filter_map(|it| self.listed.get(&Name::register(it)));
-        let chunk_bytes = self.reader.shape().chunk_bytes as u64;
-        let is_full = |it: &&Link| matches!(it, Link::File(file) if file.bytes == chunk_bytes);
-        adopted.flatten().filter(is_full).flat_map(Link::top).copied().collect()
-    }
-
     /// Whether no member has `chunk`, and nobody has given it up.
     pub fn is_away(&self, chunk: &Address) -> bool {
         self.is_stock_whole && !self.stock.has(chunk) && self.takedowns.of(chunk).is_none()
@@ -290,7 +280,6 @@ impl Nameless {
             let last = self.reader.chunks_around(file, file.bytes.saturating_sub(1)).await;
             pieces.extend(last.unwrap_or_else(|_| file.top.clone()));
         }
-        pieces.extend(&seeking.parts);
         for register in seeking.adopters.iter().map(Name::register) {
             if let Some(adopted) = self.listed.get_mut(&register) {
                 adopted.retain(|link| !link.top().iter().any(|top| pieces.contains(top)));

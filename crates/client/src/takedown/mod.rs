@@ -6,13 +6,11 @@
 //! | `cover` | finds the chunks under some paths that no other path reaches |
 //! | `parts` | lists what lies in a withdrawn folder |
 //! | `stamps` | finds who has saved a chunk first |
-//! | `uploads` | finds the adopted pieces that are parts of a large file |
 
 pub mod cover;
 mod lists;
 mod parts;
 mod stamps;
-mod uploads;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::slice::from_ref;
@@ -24,7 +22,7 @@ use futures_util::{StreamExt, stream};
 use sectionstore_protocol::names::{Head, Version};
 use sectionstore_protocol::notice::{Takedown, Takedowns};
 use sectionstore_protocol::{Address, Name, codec};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use self::cover::{Collection, Cover, GivenUp, Paths, TakedownLine};
 pub use self::stamps::Stamped;
@@ -96,8 +94,6 @@ pub struct NetworkCover {
     pub heads: BTreeMap<Name, Head>,
     /// Whether a section has been re-founded, which may have lost names or set them back.
     pub is_refounded: bool,
-    /// The full chunks that have been adopted as files by themselves.
-    adopted: HashSet<Address>,
 }
 
 /// What [`Client::sift`] has found. The rest may be taken down for good.
@@ -123,13 +119,6 @@ impl Client {
         lines: &[TakedownLine],
         sparing: &Sparing,
     ) -> Result<NetworkCover, Error> {
-        let found = cover_in(|| self.take_view(sparing), lines, sparing).await?;
-        let Some(seeking) = &sparing.nameless else { return Ok(found) };
-        let parts = self.adopted_parts(lines, &found, sparing.earlier_versions);
-        let parts = timeout(seeking.patience.unwrap_or(Duration::MAX), parts).await;
-        let Some(parts) = parts.ok().filter(|it| !it.is_empty()) else { return Ok(found) };
-        let sparing =
-            &Sparing { nameless: Some(Seeking { parts, ..seeking.clone() }), ..sparing.clone() };
         cover_in(|| self.take_view(sparing), lines, sparing).await
     }
 
@@ -311,24 +300,13 @@ async fn cover_once(
         cover_names(&reader, lines, sparing, (&heads, nameless.as_ref())).await?;
     cover.unread = cover.unread.or(unheard);
     let witnesses = nameless.as_ref().map_or(0, Nameless::witnesses);
-    let adopted = nameless.iter().zip(&sparing.nameless);
-    let adopted = adopted.flat_map(|(it, seeking)| it.full_pieces(&seeking.adopters)).collect();
     let (doubt, pieces, strays) =
         nameless.map(|it| (it.doubt, it.pieces, it.strays)).unwrap_or_default();
     let spares = |link| cover.lines.iter().any(|line| line.spared_in_records.contains_key(link));
     let guessed = strays.iter().filter(|stray| stray.is_guessed() && spares(&stray.link));
     let guessed = guessed.map(|stray| stray.link.clone()).collect();
-    let found = NetworkCover {
-        cover,
-        needed,
-        doubt,
-        pieces,
-        witnesses,
-        guessed,
-        heads,
-        is_refounded,
-        adopted,
-    };
+    let found =
+        NetworkCover { cover, needed, doubt, pieces, witnesses, guessed, heads, is_refounded };
     Ok((found, strays.into_iter().map(|stray| stray.link).collect()))
 }
 

@@ -267,7 +267,7 @@ impl Purge {
             },
             disowned,
             is_thorough: true,
-            ..Seeking::default()
+            patience: None,
         };
         let mut sparing = Sparing {
             kept: withdrawals.spare.clone(),

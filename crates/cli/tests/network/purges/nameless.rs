@@ -1,7 +1,5 @@
 //! Records without a name, listed or not, and what the steward is told.
 
-use std::collections::BTreeSet;
-
 use anyhow::Result;
 use sectionstore_client::{Client, Grant};
 use sectionstore_lab::wait_until;
@@ -300,39 +298,5 @@ fn ordinary_repair_under_a_revoked_grant_makes_no_suspect() -> Result<()> {
         found["suspects"].as_array().unwrap().iter().all(|it| it["borne_out"] == false),
         "{found}"
     );
-    Ok(())
-}
-
-/// A gateway saves each chunk of a part at once, and nothing names those until the upload is complete.
-#[test]
-fn parts_that_were_adopted_while_their_upload_was_open_go_with_its_file() -> Result<()> {
-    let archive = Archive::new(&["letters"])?;
-    let save_pieces = |file: &str, count: usize| {
-        archive.scan(file, count * 4096 + 100)?;
-        archive.shell.script(&format!("split -b 4096 -a 1 -d {file} {file}-"))?;
-        let pieces = Vec::from_iter((0..count).map(|it| format!("{file}-{it}")));
-        pieces.iter().try_for_each(|piece| archive.save_unlisted(piece).map(drop))?;
-        pieces.iter().map(|piece| archive.address(piece)).collect::<Result<BTreeSet<_>>>()
-    };
-    let [film, reel] = [save_pieces("film", 8)?, save_pieces("reel", 5)?];
-    // These may be small files: no more than one of those has, and those that another grant has saved first.
-    let [few, foreign] = [save_pieces("log", 4)?, save_pieces("copy", 8)?];
-    archive.network.await_repair("every copy", || archive.shell.run("audit"))?;
-    archive.steward("adopt")?;
-    archive.shell.script(
-        "mkdir -p all/box; cp film all; cp reel log all/box; sectionstore put all --into sample --yes",
-    )?;
-    archive.edit("put copy --into letters/copy")?;
-    let link = archive.save_unlisted("film")?;
-    let said = archive.steward("withdraw sample/film sample/box letters/copy")?;
-    let down = BTreeSet::from_iter((1..=3).flat_map(|it| archive.chunks(it, "withdrawn").unwrap()));
-    let counts = [&film, &reel, &few, &foreign].map(|it| it.intersection(&down).count());
-    assert_eq!(counts, [8, 5, 0, 0], "{said}");
-
-    archive.steward("purge 2")?;
-    assert!(reel.is_disjoint(&archive.chunks(2, "purged")?), "a path purges what was adopted");
-    archive.steward(&format!("withdraw {link}"))?;
-    let said = archive.steward("purge 1 4")?;
-    assert!(film.is_subset(&archive.chunks(4, "purged")?), "{said}");
     Ok(())
 }
