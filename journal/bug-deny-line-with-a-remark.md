@@ -24,3 +24,13 @@ An independent test of that fix found that `NAME/Box 1 annex/b # reported` also 
 It also closed a whole collection for a sound line, `box/#17 letter.txt`, after a start in an outage. A leak is worse than a folder that is closed in vain.
 
 Two simpler rules leak too. The longest cut that exists serves `b` under `b 2 people have complained`, if there is a `b 2`. Cutting only after the last slash serves it under `b reported on 1/2/2027`.
+
+## Served while the gateway starts
+
+**Fixed.** A test of that undoing found that the window was older, only narrower: 3 of 40 starts served the file for some milliseconds.
+
+**Cause.** The line as it stands led nowhere, and counted as followed before its other readings were in force.
+
+**Fix.** It counts as followed only afterwards, so readers wait until then.
+
+**Test.** `a_starting_gateway_never_serves_the_record_of_a_line_with_a_remark`.
