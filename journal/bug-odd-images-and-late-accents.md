@@ -17,4 +17,4 @@ Each was seen to fail without its fix. The JPEG's test had a frame header that w
 **Cost.** One more block is read for late Exif fields, and up to 512 KiB of a JPEG that is damaged or has fill bytes. There is one more library.
 The first request for a text that begins in ASCII, even a `HEAD`, reads up to 1 MiB before its headers, for up to 5 s. If that shows no encoding and the text is longer, the label names none. A browser may then misread a UTF-8 text that it got right before.
 
-A test of the fix found a wrong label if the first accent was the last byte of the first 32 KiB. That is mended, and has its case. It is left for a first accent at byte 1,048,575, where the search ends.
+A test of the fix found a wrong label if the first accent was the last byte of the first 32 KiB, or of the MiB that is searched. Both are mended, and have their cases.

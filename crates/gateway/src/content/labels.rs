@@ -39,11 +39,15 @@ impl Labels {
         }
         let mime = media::kind(named, start);
         let mut label = media::labelled(mime, start);
-        // Its last three bytes may be a part of a character.
-        let start = &start[..start.len().saturating_sub(3)];
+        let start = uncut(start);
         if label.ends_with("utf-8") && start.is_ascii() && file.bytes() > key.2 as u64 {
             let search = beyond_ascii(download(file.bytes().min(MOST_ASCII_BYTES)));
             label = match Box::pin(timeout_at(deadline, search)).await {
+                Ok(Ok(Some(later)))
+                    if file.bytes() > MOST_ASCII_BYTES && uncut(&later).is_ascii() =>
+                {
+                    mime.to_owned()
+                }
                 Ok(Ok(Some(later))) => media::labelled(mime, &[start, &later].concat()),
                 Ok(Ok(None)) if file.bytes() <= MOST_ASCII_BYTES => label,
                 Ok(Ok(None)) => mime.to_owned(),
@@ -54,6 +58,11 @@ impl Labels {
         self.0.insert(key, label.clone());
         label
     }
+}
+
+/// Without the last three bytes, which may be a part of a character.
+fn uncut(piece: &[u8]) -> &[u8] {
+    &piece[..piece.len().saturating_sub(3)]
 }
 
 /// The first piece that is not all ASCII, with the next, in which its last character may end.

@@ -351,6 +351,7 @@ async fn a_text_whose_first_accent_comes_late_is_not_labelled_with_a_wrong_encod
         (65_535, "été dernier\n".as_bytes(), "text/csv; charset=utf-8"),
         (32_767, b"\xe9t\xe9 dernier\n", "text/csv; charset=windows-1252"),
         (32_767, "été dernier\n".as_bytes(), "text/csv; charset=utf-8"),
+        ((1 << 20) - 1, b"\xe9t\xe9 dernier\n", "text/csv"),
         (1 << 20, old, "text/csv"),
     ] {
         let rows = b"Smith,Whitby\n".iter().cycle().take(ascii).chain(last).copied();
