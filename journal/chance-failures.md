@@ -70,3 +70,8 @@ By reading, these tests still depend on time. None was changed:
 - `a_purge_is_refused_while_the_holders_of_a_record_may_all_be_silent` needs the purge to read the map before the four dead nodes are removed, 11 s after the kill. It passed in over 60 runs.
 - `adults_that_have_gone_just_before_a_release_count_as_away` sleeps for two of a node's counts, which nothing outside shows while updates are off.
 - `a_laptop_that_slept_for_a_day_rejoins_from_another_home` and the test of the desk's daily limit can fail if midnight UTC falls within a few seconds of theirs.
+
+## A lock that a child shared
+
+A unit test of `audit --record` once found its own folder in use. It reopens the folder at once, and other tests in its program start processes, which share every open file for a moment. We infer that one held the lock.
+The record now unlocks before it closes, as the desk and `get` do. `the_folder_is_free_again_although_a_child_process_shares_its_lock` builds that case directly.

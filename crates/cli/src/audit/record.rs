@@ -31,7 +31,14 @@ pub struct Record {
     lines: File,
     once_short: File,
     pub began: Timestamp,
-    _lock: File,
+    lock: File,
+}
+
+impl Drop for Record {
+    /// Closing is not enough while a child process that is starting still shares the file.
+    fn drop(&mut self) {
+        self.lock.unlock().ok();
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -73,7 +80,7 @@ impl Record {
         if !text.ends_with('\n') {
             lines.write_all(b"\n")?;
         }
-        Ok(Self { dir: dir.into(), lines, once_short, began: first.began.parse()?, _lock: lock })
+        Ok(Self { dir: dir.into(), lines, once_short, began: first.began.parse()?, lock })
     }
 
     pub fn manifests(&self) -> PathBuf {
@@ -173,6 +180,13 @@ mod tests {
     use sectionstore_protocol::testing::Cast;
 
     use super::*;
+
+    #[test]
+    fn the_folder_is_free_again_although_a_child_process_shares_its_lock() -> Result<()> {
+        let (dir, cast) = (tempfile::tempdir()?, Cast::new(Default::default()));
+        let _shared = Record::open(dir.path(), &cast.network)?.lock.try_clone()?;
+        Record::open(dir.path(), &cast.network).map(drop)
+    }
 
     #[test]
     fn short_chunks_outlast_a_run_and_a_torn_line_but_not_their_round() -> Result<()> {
