@@ -926,3 +926,9 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | The outside scenario `upkeep` | It runs `withdraw --again` before its last purge, with the same limits. That was laxer, so it first checks that the honest withdrawal still stands. A second reader finds it stricter now. |
 | The set-ups of `a_re_founding_lifts_nothing…` and of `refound/missed.rs` | As strict. They wait for the spares' copies before five neighbours die. |
 | The tests of a fifth adult, a remark after a slash, a late accent, a JPEG's fill bytes, unreadable texts and S3's outage | Stricter. The first four are no longer expected to fail. |
+| `backups::root_notice_rolled_back` | As strict. It ran `replace-key service` in a backup that now rightly refuses, so it asserts that and goes on by the way out. |
+| `a_write_is_not_saved_in_a_generation_that_is_sealed_or_has_four_adults` | As strict. It expects the new error for adults that were removed. |
+| `a_gateway_has_saved_each_version_that_it_serves` | **Laxer** than as first written: it accepts the warning of a slow disk, as the fix now waits only a second. The reader found that one warning excused all later versions. It now excuses only its own. |
+| `the_stewards_folder_is_synced_after_each_file_that_is_replaced` | It counts six renames and not five, as an offline change of key now also writes `withdrawals.json`. Each must still be synced. |
+| The script of slow clocks | Its successor is as strict. |
+| The testers' scripts of a new service key and of an outage's end | They still fail, and second readers agree that the scripts are wrong. One demands success of a command that now refuses. The other's `get`s had given up before any node answered. |

@@ -488,17 +488,18 @@ fn a_gateway_has_saved_each_version_that_it_serves() -> Result<()> {
     let network = start("--nodes 5 --elders 4");
     let (shell, dir) = (Shell::of(&network), network.dir().join("gateways/0"));
     grant(&network, &shell, "maps")?;
+    let log = network.dir().join("logs/gateway-0.log");
+    let warnings = || fs::read_to_string(&log).unwrap().matches("saved map is slow").count();
     for text in ["first", "second", "third"] {
         shell.write("page", text);
+        let before = warnings();
         let put = shell.json("put page --into maps/page --grant maps --no-wait")?;
         let record: sectionstore_protocol::Address = put["record"].as_str().unwrap().parse()?;
         await_page(&network, &shell, "/c/maps/page", (200, text))?;
         shell.script(&format!("cat {}/*.map > saved || true", dir.display()))?;
         let saved = fs::read(shell.path("saved"))?;
-        let is_slow = fs::read_to_string(network.dir().join("logs/gateway-0.log"))?
-            .contains("saved map is slow");
         assert!(
-            saved.windows(32).any(|it| it == record.0) || is_slow,
+            saved.windows(32).any(|it| it == record.0) || warnings() > before,
             "the {text} version is not saved"
         );
     }
