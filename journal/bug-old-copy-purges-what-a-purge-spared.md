@@ -34,3 +34,6 @@ The folder learned nothing if `announce --lift` ran on another machine. An indep
 It names the notice that the folder had before, and `announce` ends it only if the network has none later than that (`nor_does_one_that_had_no_takedown_when_it_signed_that_notice`, `nor_does_one_that_has_since_announced_a_notice_itself`). The cost is the same, for more folders.
 
 **What is left.** A backup in which only 0.4.0 has signed has no revision to compare. To doubt every such folder would cost each upgraded archive a refusal that it cannot check, and was not done. `a_backup_in_which_only_an_earlier_release_has_signed_purges_nothing` is expected to fail.
+
+**A fault of the last fix (open).** An independent test found that a folder is also doubted if its own `withdraw` has delivered its offline revocation. Only `announce` and `--again` end the doubt. The fix stays, as it prevents a loss, and the advised `--again` works.
+`the_only_folder_purges_after_it_has_delivered_its_own_offline_revocation` is expected to fail.

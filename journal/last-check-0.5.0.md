@@ -3,7 +3,7 @@
 No run read a wrong byte, lost a saved chunk or forked a history. The check found a crash, which is fixed, and showed that a crowd on slow links breaks promise 5, which is open.
 It covered 30 of the outside check's 92 scenarios, as there was no time for the others.
 
-The code was closed at d3daf5bb. The only later change to the programs is [the fix of that crash](bug-late-confirmation-aborts-a-node.md), in 2ca1607d. No independent tester has tried that fix.
+The code was closed at d3daf5bb. [The fix of that crash](bug-late-confirmation-aborts-a-node.md) followed in 2ca1607d. **The fixes after db94ed24 are not covered by this check,** but only by [their own](#after-the-check).
 
 ## The scripts of 0.4.0's bugs
 
@@ -115,3 +115,23 @@ The reads are `lab reads --mixed --nodes 100 --records 200 calm,seconds=20 fault
 | `put FILE --into NAME`, s | 5.3 (5.2 to 5.3) | 5.3 (5.2 to 5.3) |
 | `get` of the folder, s | 0.89 (0.56 to 1.00) | 0.58 (0.56 to 1.07) |
 | `audit LINK`, s | 2.3 (1.8 to 2.4) | 2.5 (2.4 to 2.6) |
+
+## After the check
+
+Three more independent tests ran on db94ed24, and found 18 bugs. None lost data in the network.
+
+- **The core.** Six storms, three on the defaults, had 985 faults, about 35,000 reads and 5,000 writes. The tester's own checker found no lost chunk, wrong byte, fork or crash, and caught 12 of 12 falsified records.
+  It judged 114 of the 313 promises, many only in part. Most others need liars, wrong clocks, full disks or re-foundings.
+- **The clients.** About 1,700 random commands and S3 calls matched a model, and 1,600 racing edits lost nothing.
+- **The operator's tools.** The upgrades from 0.3.0 and 0.4.0 held, without steps 2, 6, 11, 12 and the service. The fix of the crash held through about 69,000 dials under faults. That is weak evidence, as the same faults aborted 0.4.0 only once.
+
+Tests of the fixes found that seven of them had new faults. Two fixes were undone, as [one leaked](bug-deny-line-with-a-remark.md) and [one lost data](bug-adopt-lists-an-unfinished-upload.md).
+
+These leads were not followed:
+
+- A new gateway may call itself ready for over 10 s after it is cut off, and one that is killed may forget a withdrawal of its last 10 s.
+- Fourteen nodes that all swapped their addresses at once were still apart after seven minutes.
+- `?iiif` gives 503 while a text beside the images is unavailable. Search misses `Smith₂`, and words that U+200E or U+2011 split.
+- A virtual-host `GET /?prefix=x` may be answered as a list of buckets.
+- `rclone sync` of a denied file empties its target, as it does for a missing key.
+- In the ninth upgrade step, the old and the new key's grants can have the same label.

@@ -393,3 +393,13 @@ fn a_backup_tells_that_its_withdrawal_has_been_purged_since() -> Result<()> {
     assert!(undone.contains("and 1 are purged"), "{undone}");
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "has signed offline")]
+fn the_only_folder_purges_after_it_has_delivered_its_own_offline_revocation() {
+    let archive = Archive::new(&["one"]).unwrap();
+    let script = "env -u SECTIONSTORE_TICKET sectionstore steward revoke one.grant --yes
+        sectionstore steward withdraw $(echo junk | sectionstore put -) --yes";
+    archive.shell.script(script).unwrap();
+    archive.steward("purge 1").unwrap();
+}
