@@ -27,10 +27,10 @@ Two simpler rules leak too. The longest cut that exists serves `b` under `b 2 pe
 
 ## Served while the gateway starts
 
-**Fixed.** A test of that undoing found that the window was older, only narrower: 3 of 40 starts served the file for some milliseconds.
+**Open.** A test of that undoing found that the window was older, only narrower. With `--collection` and a second, mistyped line, 5 of 40 starts served the file for about 2 s. 0.4.0 did so in 3 of 40, for under 0.05 s.
 
-**Cause.** The line as it stands led nowhere, and counted as followed before its other readings were in force.
+**Cause.** A line's other readings count only once every line has been looked up, and the collection's paths do not wait for that.
 
-**Fix.** It counts as followed only afterwards, so readers wait until then.
+**An attempt that failed** (57aac1fc, undone) called such a line followed only afterwards. The script passed once by chance, and then failed for a tester, as the collection's paths ignore that mark. Its unit test passed without it too.
 
-**Test.** `a_starting_gateway_never_serves_the_record_of_a_line_with_a_remark`.
+**Test.** `a_starting_gateway_never_serves_the_record_of_a_line_with_a_remark` is expected to fail.

@@ -18,3 +18,5 @@ Each was seen to fail without its fix. The JPEG's test had a frame header that w
 The first request for a text that begins in ASCII, even a `HEAD`, reads up to 1 MiB before its headers, for up to 5 s. If that shows no encoding and the text is longer, the label names none. A browser may then misread a UTF-8 text that it got right before.
 
 A test of the fix found a wrong label if the first accent was the last byte of the first 32 KiB, or of the MiB that is searched. Both are mended, and have their cases.
+
+**Open, and no fix was tried.** A further test found the same if the only accent is the file's last byte, as in 0.4.0. `a_text_whose_only_accent_is_its_last_byte_is_not_labelled_with_a_wrong_encoding` is expected to fail.

@@ -929,6 +929,6 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `backups::root_notice_rolled_back` | As strict. It ran `replace-key service` in a backup that now rightly refuses, so it asserts that and goes on by the way out. |
 | `a_write_is_not_saved_in_a_generation_that_is_sealed_or_has_four_adults` | As strict. It expects the new error for adults that were removed. |
 | `a_gateway_has_saved_each_version_that_it_serves` | **Laxer** than as first written: it accepts the warning of a slow disk, as the fix now waits only a second. The reader found that one warning excused all later versions. It now excuses only its own. |
-| `the_stewards_folder_is_synced_after_each_file_that_is_replaced` | It counts six renames and not five, as an offline change of key now also writes `withdrawals.json`. Each must still be synced. |
+| `the_stewards_folder_is_synced_after_each_file_that_is_replaced` | It counts six renames and not five, as an offline change of key now also writes `withdrawals.json`. Each must still be synced. A second reader finds it as strict. |
 | The script of slow clocks | Its successor is as strict. |
 | The testers' scripts of a new service key and of an outage's end | They still fail, and second readers agree that the scripts are wrong. One demands success of a command that now refuses. The other's `get`s had given up before any node answered. |

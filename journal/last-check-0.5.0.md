@@ -125,7 +125,7 @@ Three more independent tests ran on db94ed24, and found 18 bugs. None lost data 
 - **The clients.** About 1,700 random commands and S3 calls matched a model, and 1,600 racing edits lost nothing.
 - **The operator's tools.** The upgrades from 0.3.0 and 0.4.0 held, without steps 2, 6, 11, 12 and the service. The fix of the crash held through about 69,000 dials under faults. That is weak evidence, as the same faults aborted 0.4.0 only once.
 
-Tests of the fixes found that seven of them had new faults. Two fixes were undone, as [one leaked](bug-deny-line-with-a-remark.md) and [one lost data](bug-adopt-lists-an-unfinished-upload.md).
+Tests of the fixes found that seven of them had new faults. Two fixes were undone, as [one leaked](bug-deny-line-with-a-remark.md) and [one lost data](bug-adopt-lists-an-unfinished-upload.md). A third was undone as it did not work.
 
 These leads were not followed:
 

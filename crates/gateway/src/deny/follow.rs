@@ -305,7 +305,6 @@ impl<'a> DenyFollower<'a> {
     /// Finds what the lines with names stand for, and counts those in the file that lead to nothing.
     async fn expand(&mut self) -> usize {
         let (list, names, reader) = (self.list, self.names, &self.reader());
-        let parts = &self.parts;
         let expansions = self.named.iter_mut().map(|(line, (number, found))| async move {
             let last = list.denied().last_walk(&line.url()).cloned();
             let (walk, result) = line.expand((found, last), names, reader).await;
@@ -313,9 +312,6 @@ impl<'a> DenyFollower<'a> {
             if let Some((number, cause)) = &failure {
                 error!("line {number} of the deny list cannot be followed, and no line is lifted until it can: {cause}");
             }
-            // What else it may mean is not in force yet, so readers must go on waiting for it.
-            let has_guesses = failure.as_ref().is_some_and(|(at, _)| parts.contains_key(at));
-            let walk = walk.filter(|_| !(has_guesses && found.places.is_empty()));
             (failure.is_some(), walk.map(|walk| (line.url(), walk)))
         });
         let expansions =

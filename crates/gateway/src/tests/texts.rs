@@ -377,3 +377,12 @@ async fn a_text_names_no_encoding_while_the_part_that_may_show_it_is_unavailable
     sleep(Duration::from_secs(60)).await;
     assert_eq!(label().await, "text/plain; charset=windows-1252");
 }
+
+#[tokio::test]
+#[should_panic(expected = "it is labelled UTF-8")]
+async fn a_text_whose_only_accent_is_its_last_byte_is_not_labelled_with_a_wrong_encoding() {
+    let site = Site::new(8, 64).await;
+    let url = format!("/a/{}/a.csv", site.folder(&[("a.csv", b"caf\xe9")]).await);
+    let answer = site.get(&url, &[]).await;
+    assert!(!header(&answer, "content-type").contains("utf-8"), "it is labelled UTF-8");
+}
