@@ -800,24 +800,20 @@ async fn a_denied_file_is_refused_although_it_is_cut_differently() {
     assert_eq!(archive.status(&shifted).await, 451, "it is served");
 }
 
-/// The other readings of a line count only once every line has been looked up.
+/// The other readings of a line count only once every line has been looked up, and here none has been yet.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it was served")]
+#[should_panic(expected = "it is served under \"box/b # reported")]
 async fn a_starting_gateway_never_serves_the_record_of_a_line_with_a_remark() {
-    let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
-    let root = folder(&memory, &[("a", "open".into()), ("b", "denied".into())]).await;
-    fs::write(dir.path().join("denied"), "box/b # reported\nbxo/c\n").unwrap();
-    let deny = DenyList::open(dir.path().join("denied"), None).unwrap();
-    let collection = Some("box".parse().unwrap());
-    let config = Config { deny: deny.into(), collection, ..Config::default() };
-    let site = Site::with(config, memory).await;
-    site.publish("box", &root);
-    let _following = site.follow_deny_list();
-    let ask = async |after: u64| {
-        sleep(Duration::from_millis(50 * after)).await;
-        site.get("/c/box@1/b", &[]).await.status()
-    };
-    let answers = futures_util::future::join_all((0..400).map(ask)).await;
-    assert_eq!(answers[399], 451);
-    assert_eq!(answers.iter().filter(|it| it.is_success()).count(), 0, "it was served");
+    for line in ["box/b\n", "box/b # reported\n"] {
+        let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
+        let root = folder(&memory, &[("a", "open".into()), ("b", "denied".into())]).await;
+        fs::write(dir.path().join("denied"), line).unwrap();
+        let deny = DenyList::open(dir.path().join("denied"), None).unwrap();
+        let collection = Some("box".parse().unwrap());
+        let config = Config { deny: deny.into(), collection, ..Config::default() };
+        let site = Site::with(config, memory).await;
+        site.publish("box", &root);
+        let status = site.get("/c/box@1/b", &[]).await.status();
+        assert!(!status.is_success(), "it is served under {line:?}");
+    }
 }
