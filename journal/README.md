@@ -83,7 +83,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [names.md](names.md) | Names and their versions, editing a folder that is only in the network, and how a gateway follows them. |
 | [ingest.md](ingest.md) | What limits writing. |
 | [write-path.md](write-path.md) | A write asks for room first, looks again if it was slow, and goes round what it cannot reach; `put` waits. |
-| [bug-purge-freezes-nodes.md](bug-purge-freezes-nodes.md) | A large purge froze every node. |
+| [bugs/purge-freezes-nodes.md](bugs/purge-freezes-nodes.md) | A large purge froze every node. |
 | [suspects.md](suspects.md) | Naming who brings chunks under a revoked grant. |
 | [rescue.md](rescue.md) | Getting an archive back from nodes' folders. |
 
@@ -126,8 +126,8 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [audit-rebuilt.md](audit-rebuilt.md) | The audit keeps what it has verified, and looks again. |
 | [edited-files.md](edited-files.md) | One reader for the files that people edit, and what a gateway does with an unclear deny list. |
 | [accents.md](accents.md) | Matching names whose accents are stored differently, without changing links. |
-| [bug-mirrors-and-resumed-downloads.md](bug-mirrors-and-resumed-downloads.md) | Wrong bytes through uploads, rclone's mirror and resumed downloads. |
-| [bug-unknown-shown-as-zero.md](bug-unknown-shown-as-zero.md) | Pages said zero where nobody had answered. |
+| [bugs/mirrors-and-resumed-downloads.md](bugs/mirrors-and-resumed-downloads.md) | Wrong bytes through uploads, rclone's mirror and resumed downloads. |
+| [bugs/unknown-shown-as-zero.md](bugs/unknown-shown-as-zero.md) | Pages said zero where nobody had answered. |
 | [table-of-reads.md](table-of-reads.md) | One table of reads, an emulator with lanes, and why 1,200 nodes seemed slow. |
 | [slowest-reads.md](slowest-reads.md) | One rule for hedges, greetings and probes, and why reads are not coded across keepers. |
 | [cheaper-reads.md](cheaper-reads.md) | Fewer wake-ups and a shorter erasure code, and why bare datagrams lost. |
@@ -165,140 +165,140 @@ Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K o
 
 | | bug | |
 |---|---|---|
-| L1 | [Two waves of leavers took the last copies](bug-leavers-in-a-cycle.md) | fixed |
-| L2 | [A purge deleted what another name had at the same path](bug-purge-takes-another-name.md) | fixed |
-| L3 | [A purge destroyed earlier versions, and one that came while it waited](bug-purge-takes-earlier-versions.md) | fixed |
-| L4 | [Any withdrawal widened the earlier ones unseen](bug-withdrawal-grows-unseen.md) | fixed |
-| L5 | [`--written-by` took an honest record on one holder's word](bug-written-by-one-answer.md) | fixed |
-| L6 | ["Saved" was said of chunks that had no sound copy](bug-saved-without-receipts.md) | fixed |
-| L7 | [In a network of one section, leavers left a single copy](bug-last-stayers.md) | fixed |
-| L8 | [Leavers drained a section to four adults](bug-drained-section.md) | fixed |
-| L9 | [A leaver skipped the copies that it could not read](bug-leaver-skips-unreadable-copies.md) | fixed |
-| L10 | [Elders with old disks forked the history](bug-old-disks-fork-the-history.md) | partly fixed |
-| L11 | [A slow `put --into` undid what another had published meanwhile](bug-overlapping-puts.md) | fixed |
-| L12 | [A re-founding dropped acknowledged versions](bug-refounding-drops-versions.md) | partly fixed |
-| L13 | [A publisher cut a name off from its past with a version whose record was taken down](bug-version-whose-record-is-taken-down.md) | fixed |
-| L14 | [A last copy with sound bytes was never served again](bug-sound-copy-never-served.md) | fixed |
-| L15 | [A paused node went on with a deleted journal](bug-paused-node-keeps-a-deleted-journal.md) | fixed |
-| L16 | [A quick write was acknowledged after its copies had gone](bug-acknowledged-without-copies.md) | partly fixed |
-| L17 | [A revoked node could not hand over a last copy under a revoked grant](bug-revoked-node-with-a-last-copy.md) | partly fixed |
-| L18 | [A thief of the steward's key destroys a record by surrounding it](bug-surrounded-record.md) | open |
-| L23 | [The store trusted a second sync after a failed one](bug-second-sync-trusted.md) | fixed |
-| L24 | [Lying spares let a leaver go with a last copy](bug-lying-spares-let-a-leaver-go.md) | fixed |
-| W1 | [Two sections owned the same addresses after a re-founding](bug-refound-after-a-merge.md) | partly fixed |
-| W2 | [One child's elders confirmed an address of the other](bug-confirmation-across-a-split.md) | fixed |
-| W3 | [A node with an old disk answered before it had caught up](bug-old-disk-answers.md) | fixed |
-| W4 | [A restored node signed two contacts with one version](bug-two-contacts-with-one-version.md) | fixed |
-| W5 | [`audit` passed records that had no sound copy](bug-audit-passes-rotten-copies.md) | fixed for listed records |
-| W6 | [One lying member could pass an audit, fail it, or hold it up](bug-audit-liars.md) | fixed |
-| W7 | [A gateway erased the fork alarm of a command on the same machine](bug-erased-fork-alarm.md) | fixed |
-| W8 | [Gateways denied a version that had been announced](bug-announced-version.md) | fixed |
-| W9 | [`put` gave a link to bytes that the file never had](bug-torn-file.md) | fixed |
-| W10 | [A gateway that was cut off served withdrawn records](bug-cut-off-gateway.md) | fixed |
-| W10 | [Nodes served withdrawn and purged records](bug-nodes-serve-what-is-taken-down.md) | partly fixed |
-| W11 | [`withdraw` reported a notice that the network had discarded](bug-withdrawal-reported-but-lost.md) | fixed |
-| W12 | [A revoked grant went on writing](bug-revoked-grant-writes.md) | partly fixed |
-| W13 | [A denied folder's files were served by their own links](bug-denied-files.md) | fixed |
-| W14 | [A resumed download was half of each version, and five smaller wrong answers](bug-small-wrong-answers.md) | fixed |
-| W15 | [A resumed `get` left half files in a folder that it called verified](bug-half-files.md) | fixed |
-| W16 | [An entry ended up on no running node](bug-entry-on-no-node.md) | fixed |
-| W17 | [`put` said that the disks were full when they were not](bug-disks-are-full.md) | fixed |
-| W18 | [A distant fork raises no alarm, and a captured section takes over its sibling](bug-unnoticed-fork-and-false-absorb.md) | fixed |
-| W19 | [Four dead adults made a command say that no node answers](bug-four-dead-adults-stop-a-command.md) | fixed |
-| W20 | [`put` said "Saved" of a record that had been taken down](bug-old-lists-of-takedowns.md) | fixed |
-| W25 | [rclone left out every file with a colon in its name](bug-dot-in-a-path.md) | fixed |
-| W26 | [wget saved one file over another](bug-wget-and-percent-signs.md) | fixed |
-| W27 | [Alarms outlast a merged section that has split again](bug-alarm-after-a-merge-and-a-split.md) | open |
-| W28 | [A version that was still undecided was called "not published"](bug-undecided-version-called-not-published.md) | fixed |
-| W29 | [Lists did not get from one section to the next](bug-lists-do-not-cross-sections.md) | fixed |
-| W30 | [`audit` reported a fork in a sound history](bug-false-fork-after-a-refounding.md) | fixed |
-| S1 | [One elder stopped its section with a padded entry](bug-padded-entry.md) | fixed |
-| S2 | [One elder stranded half of a splitting section](bug-stranded-child.md) | fixed |
-| S3 | [A stranger's 21 MB made a node take 1.6 GB](bug-decoding-memory.md) | fixed |
-| S4 | [An old copy of the steward's folder undid what the newest had signed](bug-old-copy-of-the-stewards-folder.md) | fixed |
-| S5 | [One member stopped all repair at its neighbours](bug-invented-chunks.md) | fixed |
-| S6 | [A few requests for a very deep folder stopped a gateway](bug-deep-path.md) | fixed |
-| S7 | [One address filled a relay for good](bug-silent-connections-fill-a-relay.md) | fixed |
-| S8 | [One stranger held all of a node's handshakes](bug-held-handshakes.md) | fixed |
-| S9 | [One stranger silenced a stable contact](bug-stable-contact-held.md) | fixed |
-| S10 | [One member stopped repair from nodes that have an upload limit](bug-false-urgency.md) | fixed |
-| S11 | [A publisher made takedowns run for ever, or take a gigabyte](bug-crafted-folders-stop-takedowns.md) | fixed |
-| S12 | [One elder removed a healthy member by adding up old reports](bug-stale-reports.md) | fixed |
-| S13 | [A re-founding seated revoked nodes](bug-refounding-seats-revoked-nodes.md) | fixed |
-| S14 | [Two lying holders block a write for ever](bug-two-refusers.md) | partly fixed |
-| S14 | [One lying elder undid a demotion](bug-undone-demotion.md) | fixed |
-| S15 | [A publisher takes the room that is kept for repair](bug-room-for-repair.md) | partly fixed |
-| S16 | [The founder's retired key stops a client's writes](bug-retired-founder.md) | fixed for new networks |
-| S17 | [Eight addresses used up a node's allowance](bug-rubbish-uses-up-an-allowance.md) | fixed |
-| S18 | [Secrets lay where others could read them](bug-secrets-lie-open.md) | fixed |
-| S19 | [A replaced steward's key changed the terms of what the root had kept](bug-terms-of-kept-invites.md) | fixed |
-| S20 | [What stolen keys and many sources can still do](bug-stolen-keys-and-many-sources.md) | partly fixed |
-| S24 | [Many sources that each held a little kept a reader out](bug-many-sources-that-each-hold-a-little.md) | fixed |
-| S25 | [Any stranger could abort any node](bug-acknowledgments-overflow-a-packet.md) | fixed |
-| S26 | [One source could hold all places in five tables](bug-places-that-one-source-could-hold.md) | fixed |
-| S27 | [A publisher can have a holder on a slow link demoted](bug-publisher-demotes-a-slow-holder.md) | open |
-| H1 | [A takedown covered the chunk that all empty folders are](bug-empty-folder-taken-down.md) | fixed |
-| H2 | [Elders left before the handover was on any disk](bug-leavers-and-a-power-cut.md) | fixed |
-| H3 | [A party that was off during a merge could not catch up](bug-short-sleep-through-a-merge.md) | fixed |
-| H4 | [A section grew until no lookup's answer fitted a message](bug-crowded-section.md) | fixed |
-| H5 | [A node lost its socket for good](bug-socket-lost-for-good.md) | fixed |
-| H6 | [A few liars kept a leaver for ever](bug-liars-keep-a-leaver.md) | partly fixed |
-| H7 | [A full disk hid the node](bug-full-disk-hides-the-node.md) | fixed |
-| H8 | [Two times at which the checkpoint was not to be had](bug-checkpoint-gaps.md) | fixed |
-| H9 | [Crafted folders made commands spin, and a crafted version made one abort](bug-crafted-folders.md) | fixed |
-| H10 | [`put` waited ten minutes for a network of which no node answered](bug-put-waits-for-a-dead-network.md) | fixed |
-| H11 | [A newcomer with the least radius was never promoted after a merge](bug-least-radius-after-a-merge.md) | fixed |
-| H12 | [Stalls on starved machines, stranded nodes, and an abort inside noq](bug-stalls-and-stranded-nodes.md) | partly fixed |
-| H13 | [A node with a small allowance was never admitted](bug-joiner-shuts-out-its-section.md) | fixed |
-| H17 | [A large draft never arrived over slow links](bug-large-notes-never-arrived.md) | fixed |
-| H20 | [Elders that had just restarted kept a dead one in its seat](bug-dead-elder-after-a-restart.md) | fixed |
-| H21 | [Many leavers on slow links starved their own proofs](bug-leavers-starve-their-proofs.md) | fixed |
-| H22 | [Late answers stopped the elders](bug-late-answers-stop-the-elders.md) | fixed |
-| H23 | [A node that had slept never asked its fresh ticket](bug-fresh-ticket-is-never-asked.md) | fixed |
-| H24 | [A leaver waited for proofs that nobody may give](bug-leaver-with-a-rotten-withdrawn-copy.md) | fixed |
-| H25 | [Leavers wait for room that only the sibling has](bug-leavers-wait-for-a-siblings-room.md) | open |
-| H26 | [One liar keeps a client with an old map out](bug-one-liar-keeps-an-old-map-out.md) | open |
-| H27 | [A dead elder kept its seat through a storm](bug-dead-elder-outlasts-a-storm.md) | partly fixed |
-| P1 | [News of full neighbours was up to 20 minutes old](bug-old-news-of-full-disks.md) | fixed |
-| P2 | [Dead adults kept full disks from deleting](bug-dead-provers.md) | fixed |
-| P3 | [A full section deadlocks although it has room](bug-full-section-deadlock.md) | partly fixed |
-| P4 | [A holder that gave nothing to anyone was never found out](bug-evaded-challenges.md) | fixed |
-| P5 | [Copies far down the order were neither read nor repaired](bug-far-copies.md) | fixed |
-| P6 | [A node kept only 112 neighbours in view](bug-many-neighbours.md) | fixed |
-| P7 | [A few lost messages keep a full node from making room](bug-lost-proofs.md) | fixed |
-| P8 | [One lost request kept a holder waiting for minutes](bug-lost-fetch.md) | fixed |
-| P9 | [Repair misses its three minutes after some drops of 5%](bug-large-drops.md) | partly fixed |
-| P10 | [The chunks of failed writes take the room of saved ones](bug-failed-writes-take-room.md) | partly fixed |
-| P11 | [A healthy node was removed just after its admission](bug-removed-after-admission.md) | fixed |
-| P12 | [Dead members stayed if their watchers kept quiet](bug-quiet-watchers.md) | fixed |
-| P13 | [A zone could hold all of a section's spare seats](bug-zone-and-one-more.md) | partly fixed |
-| P14 | [A start without the disk made a second node](bug-start-without-the-disk.md) | fixed |
-| P15 | [Four lying neighbours shrank a newcomer that had room](bug-invented-load.md) | fixed |
-| P16 | [An elder that voted twice escaped if the witness was heard late](bug-late-witness.md) | partly fixed |
-| P17 | [A node forgot its files if their folder was away for a moment](bug-folder-away-for-a-moment.md) | fixed |
-| P17 | [Healthy nodes are removed on starved machines, and members pass an owner's limit](bug-starved-machines-and-owners-limits.md) | partly fixed |
-| P25 | [`get` named only the first path that it had left out](bug-get-names-one-path.md) | fixed |
-| P26 | [A gateway whose nodes were slow refused nobody at once](bug-overload-with-slow-nodes.md) | fixed |
-| P27 | [A new allowance had nothing left for its first hour](bug-new-allowance-had-no-hour-left.md) | fixed |
-| P28 | [A leaver that had to wait stood in for nobody](bug-waiting-leaver-stands-in-for-nobody.md) | fixed |
-| P29 | [Repair all but stalls when a few slow nodes have the only copies](bug-repair-stalls-on-slow-uplinks.md) | partly fixed |
-| P30 | [A holder that answers only challenges is not stood in for](bug-holder-answers-only-challenges.md) | partly fixed |
-| P31 | [A publisher that reached no elder saved nothing](bug-no-elder-in-reach.md) | fixed |
-| P32 | [Proofs that could no longer count kept a full node from deleting](bug-stale-attempts-to-delete.md) | fixed |
-| P33 | [Uploads that were given up took a node past its download limit](bug-abandoned-uploads-pass-the-limit.md) | partly fixed |
-| P34 | [Many leavers can get a starved elder removed](bug-leavers-overload-a-starved-elder.md) | open |
-| P35 | [Three liars keep a chunk from its holders](bug-liars-keep-a-chunk-from-its-holders.md) | fixed |
-| P36 | [An elder that is alone in a height repeats itself](bug-lone-elder-repeats-itself.md) | fixed |
-| P37 | [On slow links `audit` failed a sound history, and passed a broken one](bug-audit-pages-too-long.md) | fixed |
-| P38 | [Many newcomers on slow links hold each other up, and the leavers too](bug-newcomers-hold-each-other-up.md) | partly fixed |
-| P39 | [Four lying neighbours kept a newcomer waiting](bug-liars-keep-a-newcomer-waiting.md) | fixed |
-| J1 | [The sweep passed even if leavers handed nothing over](bug-blind-sweep.md) | fixed |
-| J2 | [The simulator carried messages of any size](bug-simulator-carried-any-size.md) | fixed |
-| J3 | [The checker excused disks that were at their capacity](bug-checker-excused-crammed-disks.md) | fixed |
-| J4 | [The checker failed two runs for the wrong reasons](bug-checker-failed-sound-runs.md) | fixed |
-| J4 | [The simulator judged a removal too late](bug-removal-judged-late.md) | fixed |
-| J5 | [The judges excuse what the promises do not](bug-judges-excuse-too-much.md) | fixed |
-| J6 | [Some tests on real processes failed now and then](bug-tests-that-failed-now-and-then.md) | fixed |
+| L1 | [Two waves of leavers took the last copies](bugs/leavers-in-a-cycle.md) | fixed |
+| L2 | [A purge deleted what another name had at the same path](bugs/purge-takes-another-name.md) | fixed |
+| L3 | [A purge destroyed earlier versions, and one that came while it waited](bugs/purge-takes-earlier-versions.md) | fixed |
+| L4 | [Any withdrawal widened the earlier ones unseen](bugs/withdrawal-grows-unseen.md) | fixed |
+| L5 | [`--written-by` took an honest record on one holder's word](bugs/written-by-one-answer.md) | fixed |
+| L6 | ["Saved" was said of chunks that had no sound copy](bugs/saved-without-receipts.md) | fixed |
+| L7 | [In a network of one section, leavers left a single copy](bugs/last-stayers.md) | fixed |
+| L8 | [Leavers drained a section to four adults](bugs/drained-section.md) | fixed |
+| L9 | [A leaver skipped the copies that it could not read](bugs/leaver-skips-unreadable-copies.md) | fixed |
+| L10 | [Elders with old disks forked the history](bugs/old-disks-fork-the-history.md) | partly fixed |
+| L11 | [A slow `put --into` undid what another had published meanwhile](bugs/overlapping-puts.md) | fixed |
+| L12 | [A re-founding dropped acknowledged versions](bugs/refounding-drops-versions.md) | partly fixed |
+| L13 | [A publisher cut a name off from its past with a version whose record was taken down](bugs/version-whose-record-is-taken-down.md) | fixed |
+| L14 | [A last copy with sound bytes was never served again](bugs/sound-copy-never-served.md) | fixed |
+| L15 | [A paused node went on with a deleted journal](bugs/paused-node-keeps-a-deleted-journal.md) | fixed |
+| L16 | [A quick write was acknowledged after its copies had gone](bugs/acknowledged-without-copies.md) | partly fixed |
+| L17 | [A revoked node could not hand over a last copy under a revoked grant](bugs/revoked-node-with-a-last-copy.md) | partly fixed |
+| L18 | [A thief of the steward's key destroys a record by surrounding it](bugs/surrounded-record.md) | open |
+| L23 | [The store trusted a second sync after a failed one](bugs/second-sync-trusted.md) | fixed |
+| L24 | [Lying spares let a leaver go with a last copy](bugs/lying-spares-let-a-leaver-go.md) | fixed |
+| W1 | [Two sections owned the same addresses after a re-founding](bugs/refound-after-a-merge.md) | partly fixed |
+| W2 | [One child's elders confirmed an address of the other](bugs/confirmation-across-a-split.md) | fixed |
+| W3 | [A node with an old disk answered before it had caught up](bugs/old-disk-answers.md) | fixed |
+| W4 | [A restored node signed two contacts with one version](bugs/two-contacts-with-one-version.md) | fixed |
+| W5 | [`audit` passed records that had no sound copy](bugs/audit-passes-rotten-copies.md) | fixed for listed records |
+| W6 | [One lying member could pass an audit, fail it, or hold it up](bugs/audit-liars.md) | fixed |
+| W7 | [A gateway erased the fork alarm of a command on the same machine](bugs/erased-fork-alarm.md) | fixed |
+| W8 | [Gateways denied a version that had been announced](bugs/announced-version.md) | fixed |
+| W9 | [`put` gave a link to bytes that the file never had](bugs/torn-file.md) | fixed |
+| W10 | [A gateway that was cut off served withdrawn records](bugs/cut-off-gateway.md) | fixed |
+| W10 | [Nodes served withdrawn and purged records](bugs/nodes-serve-what-is-taken-down.md) | partly fixed |
+| W11 | [`withdraw` reported a notice that the network had discarded](bugs/withdrawal-reported-but-lost.md) | fixed |
+| W12 | [A revoked grant went on writing](bugs/revoked-grant-writes.md) | partly fixed |
+| W13 | [A denied folder's files were served by their own links](bugs/denied-files.md) | fixed |
+| W14 | [A resumed download was half of each version, and five smaller wrong answers](bugs/small-wrong-answers.md) | fixed |
+| W15 | [A resumed `get` left half files in a folder that it called verified](bugs/half-files.md) | fixed |
+| W16 | [An entry ended up on no running node](bugs/entry-on-no-node.md) | fixed |
+| W17 | [`put` said that the disks were full when they were not](bugs/disks-are-full.md) | fixed |
+| W18 | [A distant fork raises no alarm, and a captured section takes over its sibling](bugs/unnoticed-fork-and-false-absorb.md) | fixed |
+| W19 | [Four dead adults made a command say that no node answers](bugs/four-dead-adults-stop-a-command.md) | fixed |
+| W20 | [`put` said "Saved" of a record that had been taken down](bugs/old-lists-of-takedowns.md) | fixed |
+| W25 | [rclone left out every file with a colon in its name](bugs/dot-in-a-path.md) | fixed |
+| W26 | [wget saved one file over another](bugs/wget-and-percent-signs.md) | fixed |
+| W27 | [Alarms outlast a merged section that has split again](bugs/alarm-after-a-merge-and-a-split.md) | open |
+| W28 | [A version that was still undecided was called "not published"](bugs/undecided-version-called-not-published.md) | fixed |
+| W29 | [Lists did not get from one section to the next](bugs/lists-do-not-cross-sections.md) | fixed |
+| W30 | [`audit` reported a fork in a sound history](bugs/false-fork-after-a-refounding.md) | fixed |
+| S1 | [One elder stopped its section with a padded entry](bugs/padded-entry.md) | fixed |
+| S2 | [One elder stranded half of a splitting section](bugs/stranded-child.md) | fixed |
+| S3 | [A stranger's 21 MB made a node take 1.6 GB](bugs/decoding-memory.md) | fixed |
+| S4 | [An old copy of the steward's folder undid what the newest had signed](bugs/old-copy-of-the-stewards-folder.md) | fixed |
+| S5 | [One member stopped all repair at its neighbours](bugs/invented-chunks.md) | fixed |
+| S6 | [A few requests for a very deep folder stopped a gateway](bugs/deep-path.md) | fixed |
+| S7 | [One address filled a relay for good](bugs/silent-connections-fill-a-relay.md) | fixed |
+| S8 | [One stranger held all of a node's handshakes](bugs/held-handshakes.md) | fixed |
+| S9 | [One stranger silenced a stable contact](bugs/stable-contact-held.md) | fixed |
+| S10 | [One member stopped repair from nodes that have an upload limit](bugs/false-urgency.md) | fixed |
+| S11 | [A publisher made takedowns run for ever, or take a gigabyte](bugs/crafted-folders-stop-takedowns.md) | fixed |
+| S12 | [One elder removed a healthy member by adding up old reports](bugs/stale-reports.md) | fixed |
+| S13 | [A re-founding seated revoked nodes](bugs/refounding-seats-revoked-nodes.md) | fixed |
+| S14 | [Two lying holders block a write for ever](bugs/two-refusers.md) | partly fixed |
+| S14 | [One lying elder undid a demotion](bugs/undone-demotion.md) | fixed |
+| S15 | [A publisher takes the room that is kept for repair](bugs/room-for-repair.md) | partly fixed |
+| S16 | [The founder's retired key stops a client's writes](bugs/retired-founder.md) | fixed for new networks |
+| S17 | [Eight addresses used up a node's allowance](bugs/rubbish-uses-up-an-allowance.md) | fixed |
+| S18 | [Secrets lay where others could read them](bugs/secrets-lie-open.md) | fixed |
+| S19 | [A replaced steward's key changed the terms of what the root had kept](bugs/terms-of-kept-invites.md) | fixed |
+| S20 | [What stolen keys and many sources can still do](bugs/stolen-keys-and-many-sources.md) | partly fixed |
+| S24 | [Many sources that each held a little kept a reader out](bugs/many-sources-that-each-hold-a-little.md) | fixed |
+| S25 | [Any stranger could abort any node](bugs/acknowledgments-overflow-a-packet.md) | fixed |
+| S26 | [One source could hold all places in five tables](bugs/places-that-one-source-could-hold.md) | fixed |
+| S27 | [A publisher can have a holder on a slow link demoted](bugs/publisher-demotes-a-slow-holder.md) | open |
+| H1 | [A takedown covered the chunk that all empty folders are](bugs/empty-folder-taken-down.md) | fixed |
+| H2 | [Elders left before the handover was on any disk](bugs/leavers-and-a-power-cut.md) | fixed |
+| H3 | [A party that was off during a merge could not catch up](bugs/short-sleep-through-a-merge.md) | fixed |
+| H4 | [A section grew until no lookup's answer fitted a message](bugs/crowded-section.md) | fixed |
+| H5 | [A node lost its socket for good](bugs/socket-lost-for-good.md) | fixed |
+| H6 | [A few liars kept a leaver for ever](bugs/liars-keep-a-leaver.md) | partly fixed |
+| H7 | [A full disk hid the node](bugs/full-disk-hides-the-node.md) | fixed |
+| H8 | [Two times at which the checkpoint was not to be had](bugs/checkpoint-gaps.md) | fixed |
+| H9 | [Crafted folders made commands spin, and a crafted version made one abort](bugs/crafted-folders.md) | fixed |
+| H10 | [`put` waited ten minutes for a network of which no node answered](bugs/put-waits-for-a-dead-network.md) | fixed |
+| H11 | [A newcomer with the least radius was never promoted after a merge](bugs/least-radius-after-a-merge.md) | fixed |
+| H12 | [Stalls on starved machines, stranded nodes, and an abort inside noq](bugs/stalls-and-stranded-nodes.md) | partly fixed |
+| H13 | [A node with a small allowance was never admitted](bugs/joiner-shuts-out-its-section.md) | fixed |
+| H17 | [A large draft never arrived over slow links](bugs/large-notes-never-arrived.md) | fixed |
+| H20 | [Elders that had just restarted kept a dead one in its seat](bugs/dead-elder-after-a-restart.md) | fixed |
+| H21 | [Many leavers on slow links starved their own proofs](bugs/leavers-starve-their-proofs.md) | fixed |
+| H22 | [Late answers stopped the elders](bugs/late-answers-stop-the-elders.md) | fixed |
+| H23 | [A node that had slept never asked its fresh ticket](bugs/fresh-ticket-is-never-asked.md) | fixed |
+| H24 | [A leaver waited for proofs that nobody may give](bugs/leaver-with-a-rotten-withdrawn-copy.md) | fixed |
+| H25 | [Leavers wait for room that only the sibling has](bugs/leavers-wait-for-a-siblings-room.md) | open |
+| H26 | [One liar keeps a client with an old map out](bugs/one-liar-keeps-an-old-map-out.md) | open |
+| H27 | [A dead elder kept its seat through a storm](bugs/dead-elder-outlasts-a-storm.md) | partly fixed |
+| P1 | [News of full neighbours was up to 20 minutes old](bugs/old-news-of-full-disks.md) | fixed |
+| P2 | [Dead adults kept full disks from deleting](bugs/dead-provers.md) | fixed |
+| P3 | [A full section deadlocks although it has room](bugs/full-section-deadlock.md) | partly fixed |
+| P4 | [A holder that gave nothing to anyone was never found out](bugs/evaded-challenges.md) | fixed |
+| P5 | [Copies far down the order were neither read nor repaired](bugs/far-copies.md) | fixed |
+| P6 | [A node kept only 112 neighbours in view](bugs/many-neighbours.md) | fixed |
+| P7 | [A few lost messages keep a full node from making room](bugs/lost-proofs.md) | fixed |
+| P8 | [One lost request kept a holder waiting for minutes](bugs/lost-fetch.md) | fixed |
+| P9 | [Repair misses its three minutes after some drops of 5%](bugs/large-drops.md) | partly fixed |
+| P10 | [The chunks of failed writes take the room of saved ones](bugs/failed-writes-take-room.md) | partly fixed |
+| P11 | [A healthy node was removed just after its admission](bugs/removed-after-admission.md) | fixed |
+| P12 | [Dead members stayed if their watchers kept quiet](bugs/quiet-watchers.md) | fixed |
+| P13 | [A zone could hold all of a section's spare seats](bugs/zone-and-one-more.md) | partly fixed |
+| P14 | [A start without the disk made a second node](bugs/start-without-the-disk.md) | fixed |
+| P15 | [Four lying neighbours shrank a newcomer that had room](bugs/invented-load.md) | fixed |
+| P16 | [An elder that voted twice escaped if the witness was heard late](bugs/late-witness.md) | partly fixed |
+| P17 | [A node forgot its files if their folder was away for a moment](bugs/folder-away-for-a-moment.md) | fixed |
+| P17 | [Healthy nodes are removed on starved machines, and members pass an owner's limit](bugs/starved-machines-and-owners-limits.md) | partly fixed |
+| P25 | [`get` named only the first path that it had left out](bugs/get-names-one-path.md) | fixed |
+| P26 | [A gateway whose nodes were slow refused nobody at once](bugs/overload-with-slow-nodes.md) | fixed |
+| P27 | [A new allowance had nothing left for its first hour](bugs/new-allowance-had-no-hour-left.md) | fixed |
+| P28 | [A leaver that had to wait stood in for nobody](bugs/waiting-leaver-stands-in-for-nobody.md) | fixed |
+| P29 | [Repair all but stalls when a few slow nodes have the only copies](bugs/repair-stalls-on-slow-uplinks.md) | partly fixed |
+| P30 | [A holder that answers only challenges is not stood in for](bugs/holder-answers-only-challenges.md) | partly fixed |
+| P31 | [A publisher that reached no elder saved nothing](bugs/no-elder-in-reach.md) | fixed |
+| P32 | [Proofs that could no longer count kept a full node from deleting](bugs/stale-attempts-to-delete.md) | fixed |
+| P33 | [Uploads that were given up took a node past its download limit](bugs/abandoned-uploads-pass-the-limit.md) | partly fixed |
+| P34 | [Many leavers can get a starved elder removed](bugs/leavers-overload-a-starved-elder.md) | open |
+| P35 | [Three liars keep a chunk from its holders](bugs/liars-keep-a-chunk-from-its-holders.md) | fixed |
+| P36 | [An elder that is alone in a height repeats itself](bugs/lone-elder-repeats-itself.md) | fixed |
+| P37 | [On slow links `audit` failed a sound history, and passed a broken one](bugs/audit-pages-too-long.md) | fixed |
+| P38 | [Many newcomers on slow links hold each other up, and the leavers too](bugs/newcomers-hold-each-other-up.md) | partly fixed |
+| P39 | [Four lying neighbours kept a newcomer waiting](bugs/liars-keep-a-newcomer-waiting.md) | fixed |
+| J1 | [The sweep passed even if leavers handed nothing over](bugs/blind-sweep.md) | fixed |
+| J2 | [The simulator carried messages of any size](bugs/simulator-carried-any-size.md) | fixed |
+| J3 | [The checker excused disks that were at their capacity](bugs/checker-excused-crammed-disks.md) | fixed |
+| J4 | [The checker failed two runs for the wrong reasons](bugs/checker-failed-sound-runs.md) | fixed |
+| J4 | [The simulator judged a removal too late](bugs/removal-judged-late.md) | fixed |
+| J5 | [The judges excuse what the promises do not](bugs/judges-excuse-too-much.md) | fixed |
+| J6 | [Some tests on real processes failed now and then](bugs/tests-that-failed-now-and-then.md) | fixed |
 
 ## Old words
 

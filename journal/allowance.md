@@ -26,7 +26,7 @@ shrinks all later hours, and a quiet night enlarges them. In the unit tests' mon
 never makes the node step aside.
 
 **A source** gets a chunk only if it then has had no more than remains. So one takes at most half, and it takes about ten in turn to leave less than a chunk.
-Other answers and stored uploads count as chunks do. What it moves beyond its share is rubbish, which has [a budget of its own](bug-rubbish-uses-up-an-allowance.md#the-fix), and is taken from
+Other answers and stored uploads count as chunks do. What it moves beyond its share is rubbish, which has [a budget of its own](bugs/rubbish-uses-up-an-allowance.md#the-fix), and is taken from
 all the hours that are left. A source that moves too much of that is shut out for the hour.
 
 ## What we rejected
@@ -59,7 +59,7 @@ of the seven keepers of a chunk that is read every second. No read fails, no chu
 
 ## Limits
 
-- About ten sources that read leave other readers nothing for the hour, and some two hundred that send rubbish have all strangers shut out ([why](bug-rubbish-uses-up-an-allowance.md#why-no-fix-is-possible-for-the-rest)).
+- About ten sources that read leave other readers nothing for the hour, and some two hundred that send rubbish have all strangers shut out ([why](bugs/rubbish-uses-up-an-allowance.md#why-no-fix-is-possible-for-the-rest)).
 - If all of a chunk's keepers are low and nobody has an extra copy, it cannot be read until one steps aside or the month ends.
 - A gateway is one source. Whoever crawls through it uses its half, and its other readers then wait for the next hour if all keepers say so.
 - Repair is not rationed, so a member can draw on its neighbours until they step aside.

@@ -27,7 +27,7 @@ signatures. The rest between passes starts at 1 s and doubles up to 10 minutes, 
 
 ## Limits
 
-- A file whose stamp is damaged is [served to readers](bug-sound-copy-never-served.md), but repair cannot pass it on. A new `put` replaces it.
+- A file whose stamp is damaged is [served to readers](bugs/sound-copy-never-served.md), but repair cannot pass it on. A new `put` replaces it.
 - Files that are set aside count against the capacity. The node deletes them to make room like any other copy, on five proofs, and the owner may at any time.
 - `footprint` assumes blocks of 4 KiB and ext4's 400 bytes for an inode and a name. The journal is not counted.
 - The tests on real processes make reads fail with a loop of links, as a real EIO needs a device of one's own. The node does not tell them apart.

@@ -365,7 +365,7 @@ they then took a section under five adults before its merge. The sweep had since
 
 **A node kept the steps of every section that it had ever looked up.** A proof leads back to the parent at a split and to the
 0-child at an absorb, so only one chain for each bit of its prefix can ever be part of its own. It then kept only those. That was undone when
-proofs came to lead [through both sides of a merge](bug-unnoticed-fork-and-false-absorb.md#the-false-absorb).
+proofs came to lead [through both sides of a merge](bugs/unnoticed-fork-and-false-absorb.md#the-false-absorb).
 
 **A seal left with its elders** (by its pattern, sweep seeds 1000500028 and 1000500121: one entry lost at a merge). Elders
 that have left still decide the seal, and stopped as soon as it was absorbed. Members that had missed the push had only its

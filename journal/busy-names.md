@@ -82,7 +82,7 @@ A version has room for about 23 pointers, so a name ends at 16 million versions:
 | `--add` of a folder with both spellings of a name replaced one with the other, and removed its files. | It is refused. |
 | `put` showed no warning, neither of twins nor of a pattern that matched nothing: the log filter named their old module. | It names the new one. |
 | `--exclude 'will [closed].pdf'` missed that file. So did a pattern from the root, if `PATH` was relative. | The first matches, and the second is an obstacle. |
-| `put` saved a file that had been rewritten since its listing. | [Mended](bug-torn-file.md). |
+| `put` saved a file that had been rewritten since its listing. | [Mended](bugs/torn-file.md). |
 
 What held: on six real nodes with four elders, 1,457 versions in 16 minutes came at one a second after the burst. Three audits meanwhile passed with no gap, one from the start, in 13 to 19 s on a crowded machine.
 A lone elder cannot make entries, and so could not renew the hold. By reading, the bulk question only decides whether bytes go at once, and the machine still verifies every receipt.

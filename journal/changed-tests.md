@@ -662,13 +662,13 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `with_any_tenth_of_all_nodes_run_low…`, `nor_if_that_tenth…` | The two nodes that die were chosen by their distance from one chunk. On 6 and 1 of 20 seeds they shared too little with the low nodes, and on 3 one was a chunk's only keeper that was not low. They are now those that share the most, short of that. Both pass seeds 101 to 130. | Sound, and no easier: the low nodes have more to repair. A chunk whose running keepers are all low is refused to readers by design. No assertion changed. |
 | `s49_two_publishers…` | It once ended before the two had raced. They now go on until they have, for 100 more rounds at most. Every round is judged as before. | Sound, by reading. It still fails if there was no race, and only adds rounds. |
 | `skipped_chunks_are_not_written_and_the_link_is_the_same` | Removed with `Publisher::skipping`, which was the bug (L6). `a_link_is_put_again_only_if_each_of_its_chunks_is_acknowledged` stands in its place. | Right: the function was the bug. The new test fails each chunk in turn, on both sides. |
-| The simulator's judge: `check/copies.rs`, `world/settle.rs`, `load.rs` | Stricter, as it was blind to leavers and excused every full disk ([J1](bug-blind-sweep.md)). Its unit tests were rewritten with it. | Stricter. Its one new excuse, a write that is refused as full, applies only while a capacity is set, as in the new `sim cramped`. |
-| The simulator's judge of removals, `world/watch.rs` | A valid draft is judged when it is first proposed, also if a liar proposes it. It raised a false alarm ([J4](bug-removal-judged-late.md)). | As strict. The old alarm was false, and an invalid draft still gets no verdict. |
-| `a_chunk_comes_back_if_the_only_adult_that_was_to_stay_fails`, now `…only_adults_that_were_to_stay_fail` | Its set-up was the bug [L7](bug-last-stayers.md): leavers that go with one copy left. Five stay now, and all five fail. What it demands is the same. | As strict. The old set-up can no longer be built. |
+| The simulator's judge: `check/copies.rs`, `world/settle.rs`, `load.rs` | Stricter, as it was blind to leavers and excused every full disk ([J1](bugs/blind-sweep.md)). Its unit tests were rewritten with it. | Stricter. Its one new excuse, a write that is refused as full, applies only while a capacity is set, as in the new `sim cramped`. |
+| The simulator's judge of removals, `world/watch.rs` | A valid draft is judged when it is first proposed, also if a liar proposes it. It raised a false alarm ([J4](bugs/removal-judged-late.md)). | As strict. The old alarm was false, and an invalid draft still gets no verdict. |
+| `a_chunk_comes_back_if_the_only_adult_that_was_to_stay_fails`, now `…only_adults_that_were_to_stay_fail` | Its set-up was the bug [L7](bugs/last-stayers.md): leavers that go with one copy left. Five stay now, and all five fail. What it demands is the same. | As strict. The old set-up can no longer be built. |
 | `versions_that_a_re_founding_has_undone_are_brought_back_one_by_one` | It asserted that the versions stay undone when their nodes come back, which was bug L12. Those nodes now stay away, and the rest is as it was. | Sound. The old assertion was the bug. Bringing versions back by hand is judged as before, and the case with the nodes back has tests of its own. |
-| The checker's Placement (J3) | It no longer excuses a node at its capacity in a section without a quorum, which hid 610 chunks with four copies. Only stricter, with a doctored record ([journal](bug-checker-excused-crammed-disks.md)). | Only stricter. The old record of `full` was judged again, and has the 1,308 violations. |
-| The checker's Survival (J4) | A chunk may be missing from one census if four holders failed in one window, some by being off and not all for a night, and the first census after their return has it. The old rule failed what promise 1 allows. Five doctored records ([journal](bug-checker-failed-sound-runs.md)). | The old rule was wrong, and by reading the new one excuses no loss. It shares the old rule's long repair windows ([X5](bug-judges-excuse-too-much.md)). |
-| The checker's Durability and Quorum, for certificates (J4) | The votes must be older than the acceptance by the node that gave the certificate, and the observer prefers the first node to accept. The old rule dated one node's certificate by another's acceptance. Two doctored records ([journal](bug-checker-failed-sound-runs.md)). | The old rule was wrong, but the new one was weaker: with a late certificate, it passed an entry that no quorum can have made. That is mended. It is still weaker for a single early vote, if the first node does not give its certificate. The old record of `nights` still fails. |
+| The checker's Placement (J3) | It no longer excuses a node at its capacity in a section without a quorum, which hid 610 chunks with four copies. Only stricter, with a doctored record ([journal](bugs/checker-excused-crammed-disks.md)). | Only stricter. The old record of `full` was judged again, and has the 1,308 violations. |
+| The checker's Survival (J4) | A chunk may be missing from one census if four holders failed in one window, some by being off and not all for a night, and the first census after their return has it. The old rule failed what promise 1 allows. Five doctored records ([journal](bugs/checker-failed-sound-runs.md)). | The old rule was wrong, and by reading the new one excuses no loss. It shares the old rule's long repair windows ([X5](bugs/judges-excuse-too-much.md)). |
+| The checker's Durability and Quorum, for certificates (J4) | The votes must be older than the acceptance by the node that gave the certificate, and the observer prefers the first node to accept. The old rule dated one node's certificate by another's acceptance. Two doctored records ([journal](bugs/checker-failed-sound-runs.md)). | The old rule was wrong, but the new one was weaker: with a late certificate, it passed an entry that no quorum can have made. That is mended. It is still weaker for a single early vote, if the first node does not give its certificate. The old record of `nights` still fails. |
 | `testing/promises`: the recorder's leavers | A node whose `node leave` gave up, and that then left and ended by itself, is now recorded as gone. It was taken to be running, so a calm lasted its full 200 s, and the judge could overrate a quorum. | Right, and stricter, as that folder no longer counts. It did not count the copies that such a leaver left behind (D22), and now does. |
 | `testing/promises`: the doctor's record for B7 | It was missed when nodes were still leaving in the clean record, as that puts the three minutes off. The doctor now takes those out. The judge is unchanged. | Right. But what it had missed was a real gap: a leaver that went over 20 s into a calm of 200 s left B7 unjudged. That is mended in the recorder. |
 | `testing/promises`: B1 and the logs, among liars | New with the scenario `liars`, whose first run failed without it: a liar counts as having a copy, since its receipt cannot be checked. What a liar logs, and its ending, do not count. A run without liars is judged as before. | The old rule was wrong, but the new one was far weaker: six liars of any kind made up the four copies of any chunk, and a liar's panic passed. Five doctored records got past it. Made strict again. |
@@ -676,9 +676,9 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `a_gateway_serves_from_the_committed_cache_while_no_node_runs`, now `…_what_no_node_has` | The same. The committed node runs, with all its chunks deleted, and the gateway must have fetched no byte. | As strict, and it also counts the fetched bytes. |
 | `a_line_holds_before_it_has_been_followed` | It demanded 200 for a file beside a line that had not been followed, which is W13: that file may be a copy of the denied one. It now demands 503 then, and 200 once the line is followed. | Right: the old 200 was the bug. It still demands 451 at once, and 200 in the end. |
 | `nothing_is_read_ahead_without_a_cache_or_for_a_head_or_if_it_is_denied` | Its set-up now lets the gateway follow the deny list first, as nothing is served before that (W13). The requests and the count of reads are the same. | As strict: the count begins after the set-up. |
-| `a_leaver_does_not_leave_an_extra_copy_to_three_that_may_all_lie` | It cuts two holders off from `Prove` as well as from `Has`, as a leaver now needs proofs of its extra copies ([L1](bug-leavers-in-a-cycle.md)). It demands the same. | As strict: three holders answer, and the leaver must wait. |
-| `the_last_member_of_a_side_notices…`, `a_seal_outlives_elders_that_had_left…` | Their set-ups had leavers drain a section below five adults, which was the bug [L8](bug-drained-section.md). The elders still leave, and the other adults fail. They demand the same. | As strict. Only the set-ups have changed. |
-| `a_batch_of_more_than_128_changes_is_refused` | Its section has ten adults where it had eight, as its batch takes five away and five must remain ([L8](bug-drained-section.md)). | As strict. The limit is tested on both sides, as before. |
+| `a_leaver_does_not_leave_an_extra_copy_to_three_that_may_all_lie` | It cuts two holders off from `Prove` as well as from `Has`, as a leaver now needs proofs of its extra copies ([L1](bugs/leavers-in-a-cycle.md)). It demands the same. | As strict: three holders answer, and the leaver must wait. |
+| `the_last_member_of_a_side_notices…`, `a_seal_outlives_elders_that_had_left…` | Their set-ups had leavers drain a section below five adults, which was the bug [L8](bugs/drained-section.md). The elders still leave, and the other adults fail. They demand the same. | As strict. Only the set-ups have changed. |
+| `a_batch_of_more_than_128_changes_is_refused` | Its section has ten adults where it had eight, as its batch takes five away and five must remain ([L8](bugs/drained-section.md)). | As strict. The limit is tested on both sides, as before. |
 | `s48_the_root_undoes_false_relays…`, and `replace_steward` in `upkeep.py` | `replace-key steward` now needs `--lift` to end a thief's withdrawal. The test also checks that it is refused without. | Sound, and stricter by the refusal. `upkeep.py` was read and not run. |
 | `a_member_can_still_hand_on…`, `a_used_invite_lets_a_thief…`, `a_section_that_the_thief_has_captured…`, `a_replaced_key_can_still…`, `s48_a_false_checkpoint_misleads…` | Each asserted a bug as if it were right. That assertion is now an expected failure of its own, and the rest of each test stays. The thief of an invite gets its 120 s in full. `s48` still needs a misled reader, in order to show the cure. | Sound. Every assertion that was right is kept. The simulator's expected failures failed as stated on six more seeds. |
 | `a_wrong_key_or_notice_is_refused…`, and the staff's guide in `system/staff.rs` | The root key is now in `steward.root-key`. Only the path has changed. | Sound. |
@@ -686,7 +686,7 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `testing/promises`: D1 and D6 | Whether a section had a quorum to remove its dead is now asked just before the last census, and not up to its end. `drained` starts its dead elders in the same millisecond, and so failed for a section that had had no quorum. The rule gains its first doctored record. | As strict. Both rules let one section's lost quorum excuse all the others, which is mended. |
 | `testing/promises`: liars, D1 and D6, and the length of a calm | Only a holder whose present lie gives false receipts counts as a copy, and a liar may end only for its ban. A lost quorum excuses only its own section. A calm that does not settle lasts 200 s from its last leaver. Six more doctored records, which the judge had missed. | Stricter, by reading: each excuse is a part of the one before, and a calm is only made longer, while the judge's three minutes stay. A second reviewer ran it: the old judge misses exactly those six records, this one catches all 73, and `liars` passes twice. Accepted, with three gaps. A forger counts as a copy, though its receipts are true or invalid (both runs pass without that excuse). Only the time after the last leaver is judged, so a leaver that goes in the added time can erase a miss that the old rule would have reported. And a leaver whose command was ended after 400 s is not seen to go, which failed `slow-wild`. |
 | The checker's Durability and Quorum, at the first acceptance | Some quorum must have been able to vote by then, whichever certificate the record has. An innocent record in `a_run_under_faults…` forbade any violation of Quorum, and now only the one about signers, as its partition can also cut an earlier term of two or three elders. | Sound. The new check only adds objections, and the doctored records still demand the old ones by their words. The innocent record does cut the quorum of an early term, and `an_entry_that_no_quorum_can_have_made…` demands no objection at all to one that does not. |
-| The checker's `lacks_room`, and the simulator's judge of revocations | Only stricter ([X4 and X10](bug-judges-excuse-too-much.md)). | Only stricter: `lacks_room` counts no more bytes than before, and the judge of revocations accepts only some of what it did. |
+| The checker's `lacks_room`, and the simulator's judge of revocations | Only stricter ([X4 and X10](bugs/judges-excuse-too-much.md)). | Only stricter: `lacks_room` counts no more bytes than before, and the judge of revocations accepts only some of what it did. |
 | `two_founders_with_one_key_fork…`, the twins of `years.rs`, `a_node_starts_from_the_committed_folder…`, the staff's guide, and the lab's founder | Each starts a copy of a lone elder's folder, which no longer votes. Their set-up now runs `node vouch` on it. No assertion changed. | Sound. Each starts a copy on purpose, and no assertion changed. |
 | The sweep's fault "old disk" | Every other node now notices that its journal is a copy. It counts among the f as before, and the dice are the same. | Sound. Half of the nodes still do not notice, so both paths are swept. |
 | `a_book_refuses_a_contact_that_is_forged_or_no_newer` | It demanded that the first of two contacts with one version stays, which was the bug. Now the one with the greater signature does, and the other is refused. | Sound, and as strict. |
@@ -703,14 +703,14 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | An outside review's test of L13 with a purge, not adopted | It had the root sign a version's record away without the command. `what_could_be_a_versions_record_is_never_purged` shows that the command never does. | Sound for the command, with the record saved and unsaved. Elders still vote for such a version if the root signs that by other means. |
 | `written_by_one_answer` | It passed without the rule of four holders. A second part now needs that rule, and the first is as it was. | Stricter. The first part demands what it did, and in the second only the rule of four holders stands between the spares' stamps and a withdrawal. |
 | `a_proof_counts_only_while_its_prover_stays` | On some seeds its leaver was an elder, whose request the set-up cannot hold back. Its chunk now has no elder among its keepers. It demands the same. | As strict: only the choice of the chunk has changed. |
-| `a_leaver_does_not_wait_for_ever_for_a_copy_whose_bytes_are_wrong`, now `a_leaver_waits_for_a_last_copy_that_reads_wrong…` | It demanded that a leaver go with a last copy that reads as corrupt, which may be sound ([L9](bug-leaver-skips-unreadable-copies.md)). It now demands that it wait, and go once others have the chunk. | The old one demanded that a possibly sound last copy be given up. The new one is stricter on keeping it, and has the same 180 s for leaving once others have the chunk. |
+| `a_leaver_does_not_wait_for_ever_for_a_copy_whose_bytes_are_wrong`, now `a_leaver_waits_for_a_last_copy_that_reads_wrong…` | It demanded that a leaver go with a last copy that reads as corrupt, which may be sound ([L9](bugs/leaver-skips-unreadable-copies.md)). It now demands that it wait, and go once others have the chunk. | The old one demanded that a possibly sound last copy be given up. The new one is stricter on keeping it, and has the same 180 s for leaving once others have the chunk. |
 | `two_prevotes_still_meet_15_entries_later`, now `…15_entries_or_ten_minutes_later` | It asserted that a double vote is missed after 17 entries in no time, which was bug P16. Those two cases now have a minute between entries, and two more try the limit of ten minutes. | Sound, and stricter: it pins both limits from both sides. |
 | `s47_one_command_restarts_two_sections…` | It re-founds two stopped siblings, which the command cannot tell from bug W1 and now refuses. Its command line has gained `--unmerged`. Nothing else has changed. | Sound. It is still one command, and no assertion changed. `refound_after_a_merge` demands the refusal without the flag. |
 | `root_notice_rolled_back` | Seven commands from a backup had to be refused with "undo a purge". A notice with more purges is now the later one. So the two `announce`s must be refused as too old, also from a backup that has replaced a key, and the five that sign must succeed and keep the purge. The purged bytes must still be refused at the end. | As strict: the refusals were a means to keep the purge, and each command must now keep it, in the folder and on the network. |
 | The set-ups of `s47_one_command…` and `refound_after_a_merge` | They added nodes at random until the root split. Now and then one half was so large that it split again, and s47 then waited in vain for a third section to die. Each half now gets the same number, which makes the 24 and 20 nodes that they began with. No assertion or limit changed. | Sound: the sizes and parameters are the same, and five adults are killed, as they were in a half of ten. |
 | `an_audit_without_a_link_notices_a_lost_record` | It passes now, so it is no longer expected to fail. Its steps are the same. A twin for a record under no name is expected to fail. | As strict: the same steps and assertion, which must now hold. |
 | `filled` and `assert_full_nodes_make_room` in the simulator's `full.rs` | They take a seed, so that expected failures can try several. | Sound: the tests that used them keep their seeds and assertions. |
-| `a_full_disk_refuses_the_chunk_and_harms_no_other` | It put a chunk that was already there, and demanded "full". Such a chunk now needs no room ([L14](bug-sound-copy-never-served.md#the-attack)). It demands "full" for a new chunk, and still that the old one is unharmed by both. | As strict. It also demands that the refused chunk leaves no file. The one that needs no room is hashed whole and synced before `put` succeeds. |
+| `a_full_disk_refuses_the_chunk_and_harms_no_other` | It put a chunk that was already there, and demanded "full". Such a chunk now needs no room ([L14](bugs/sound-copy-never-served.md#the-attack)). It demands "full" for a new chunk, and still that the old one is unharmed by both. | As strict. It also demands that the refused chunk leaves no file. The one that needs no room is hashed whole and synced before `put` succeeds. |
 | `two_holders_that_have_each_other_cleared…`, `four_neighbours_that_invent_chunks_do_not_shrink_a_newcomer…`, `every_holder_of_a_full_section…` | Expected failures. The first two passed on some seeds: the first's liars now stagger their complaints, and the second tries twelve seeds. The third is no longer left out as slow. No assertion changed. | As strict. The liars are stronger, more seeds are tried, and the limit of 900 s and the assertions are the same. |
 | The set-ups of the lab's flood, and of `s33_a_section_without_quorum…` | Both demand that no entry at all follows, and the flood once failed on an empty one. It came 6.03 s after the set-up's last entry: the heartbeat that is due when an elder has missed a vote (`SUSPECT_GAP`). They now begin once no entry has come for 10 s. What they demand is the same. | As strict. The old set-up could end with an entry due, which the design asks for and the assertion forbids. The flood's load and length, and the comparison of the whole map, are the same, and so an entry that the flood causes still fails it. Neither form has a section vote during the flood on purpose. |
 | The ports of `lab run`, and `free_port` in the tests | Two runs at once could draw the same block of ports, and one then took the port of the other's node while that was down. That failed the storm with liars in `.ci/run`. Each run now reserves its block, and the tests' own ports lie above those. No limit, timing, workload or seed changes. | As strict: a node that cannot listen is still a crash. The cause is confirmed: `a_run_on_unequal_disks…` failed in the same `.ci/run`, in the same block. Three runs at once got three blocks. A run of over 500 nodes still spills into the next block, and `free_port` still reserves nothing, so two test programs could, rarely, pick one port. |
@@ -722,8 +722,8 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `a_wrong_key_or_notice_is_refused…`, `the_services_key_is_replaced_while_a_thief…`, `all_three` in the notices' tests, and the sample of a notice | The first two took offline notices from the folder's ticket, which no longer has them. One now reads the file `notice`, and the other makes the thief's ticket from it. The last two sign with a minor step, and so keep their numbers and bytes. No assertion has changed. | As strict. The same notices reach the same assertions. |
 | `written_by_one_answer` | Its set-up drew chunks until the one elder was the second to fifth holder. If the elder is alone in its half of the addresses, as in one network of 64, no such chunk exists and the test never ended. After 200 draws it now starts another network. Nothing after the set-up changes. | As strict, by reading. It starts anew only before any write, fault or assertion. |
 | `s47_one_command_restarts_two_sections…` | It kills 22 of 24 nodes, which destroys chunks of the sample collection. `audit` now looks for those if the name has survived, and rightly fails; it used to see only chunks that had a copy. The test now lets it miss chunks of which the census after the deaths found no copy, and nothing else. | The old test was wrong. The first replacement also excused records that were saved after the census. It no longer does, on which condition it was approved, by reading. |
-| The simulator's transport, and `one_elder_cannot_stop_a_section_on_slow_links_with_a_large_entry` | The simulator now gives a note up when the transport would ([H17](bug-large-notes-never-arrived.md)), and counts answers and stored uploads against an allowance as the transport does ([S17](bug-rubbish-uses-up-an-allowance.md)). The test's body has become a function of the uplink's speed, and is otherwise as it was. | As strict, by reading: the test keeps its speed and its assertions, and the simulator now drops more notes, by the transport's own function. It shuts sources out by the transport's rules, but counts an upload only once all of it has come. |
-| `what_the_machine_has_is_not_evicted_and_what_is_evicted_does_not_reach_it` | Its one source gave seven eighths of the quota to the machine, which is [no longer allowed](bug-places-that-one-source-could-hold.md). A third source now has one of those eighths. The assertions are as they were. | As strict, by reading: seven eighths are still with the machine, one claim is still evicted, and it still cannot settle. |
+| The simulator's transport, and `one_elder_cannot_stop_a_section_on_slow_links_with_a_large_entry` | The simulator now gives a note up when the transport would ([H17](bugs/large-notes-never-arrived.md)), and counts answers and stored uploads against an allowance as the transport does ([S17](bugs/rubbish-uses-up-an-allowance.md)). The test's body has become a function of the uplink's speed, and is otherwise as it was. | As strict, by reading: the test keeps its speed and its assertions, and the simulator now drops more notes, by the transport's own function. It shuts sources out by the transport's rules, but counts an upload only once all of it has come. |
+| `what_the_machine_has_is_not_evicted_and_what_is_evicted_does_not_reach_it` | Its one source gave seven eighths of the quota to the machine, which is [no longer allowed](bugs/places-that-one-source-could-hold.md). A third source now has one of those eighths. The assertions are as they were. | As strict, by reading: seven eighths are still with the machine, one claim is still evicted, and it still cannot settle. |
 | `a_copy_contradicts_no_vote_that_only_a_liar_holds` | It was an expected failure, with four seats and 30 s. That case is kept, and seven seats for 600 s are added. The honest elders' votes are now held for the first 10 s, so that the slot is open when the copy is back, and after that an entry without the copy ends the test. Four seats for 600 s still fail, as `a_copy_that_its_section_cannot_do_without…`. | Sound. It covers less than the old name promised, but the rest is kept as an expected failure. |
 | `testing/promises`: the set-up of `undone` and `came-back` | It built its case only if the founder happened to be no elder, and so was among the nine survivors. Otherwise no ticket or gateway named a running node, `steward refound` said that too few answer, and the run broke off. Now the founder always survives. Where it is no elder, nothing has changed, and the judge is the same. | As strict. The nine still sleep through both versions, and the judge is the same. Where the founder is an elder, one old elder now survives, and six of seven are still lost. That case has since run twice, and passed. No scenario now tries a re-founding for which no ticket or gateway names a running node. |
 | `testing/promises`: a partition of nobody | If every elder of the chosen section was hit already, the recorder cut off an empty group, `nft` refused that, and the run broke off. That turn is now skipped, as for the other kinds of fault. The same random numbers are drawn before it. | As strict, by reading. Only a cut of nobody is skipped, after the same draws, and such a run had no verdict before. |
@@ -734,11 +734,11 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `a_members_probes_do_not_pass_an_upload_limit` | It was an expected failure. Now that the limit holds, its 6,000 answers would take over ten minutes, so it stops after 14 s. The assertion is as it was, and without the fix it fails within a second. | As strict, by reading, on a machine that makes 160 round trips a second on loopback. On a slower one it would pass without the fix, and never fail with it. |
 | `a_huge_chunk_that_does_not_exist_makes_nobody_full` | The answer to an offer now also has the node's room. The test demands `full: false` as before, and ignores the new field. | As strict: the field is new, and the old one is still demanded. |
 | `demand_service` in the simulator | It excuses a write that is refused for full disks, if some disk has a limit. That error is now two, `Full` and `FullInOutage`, which arise in the same cases as the one did. It excuses both. | As strict: `FullInOutage` arises only where `Full` did. |
-| `a_publisher_that_writes_to_single_holders…` and `a_publisher_that_poses_as_a_node…` | Some fifteen of their 600 chunks had room on four holders, so anyone may save them. Those alone leave saved chunks short on one seed in twelve, also after an honest publisher ([the numbers](bug-room-for-repair.md)). Now all 600 are chunks for which two holders have no room. The seeds, faults and assertion are the same. | Less strict. The old workload fails on its seed 45, and lets in a few chunks that an honest publisher would keep back. It is back as an expected failure, `a_publisher_that_sends_any_chunks…`. The two narrower tests stay, and fail without the fix. |
-| `s38_a_provider_of_many_ranges…` | It demands exactly as many seats for the provider as a zone may have. That is one fewer [now](bug-zone-and-one-more.md). | As strict: it still demands one exact number, and the old one was the bug. |
+| `a_publisher_that_writes_to_single_holders…` and `a_publisher_that_poses_as_a_node…` | Some fifteen of their 600 chunks had room on four holders, so anyone may save them. Those alone leave saved chunks short on one seed in twelve, also after an honest publisher ([the numbers](bugs/room-for-repair.md)). Now all 600 are chunks for which two holders have no room. The seeds, faults and assertion are the same. | Less strict. The old workload fails on its seed 45, and lets in a few chunks that an honest publisher would keep back. It is back as an expected failure, `a_publisher_that_sends_any_chunks…`. The two narrower tests stay, and fail without the fix. |
+| `s38_a_provider_of_many_ranges…` | It demands exactly as many seats for the provider as a zone may have. That is one fewer [now](bugs/zone-and-one-more.md). | As strict: it still demands one exact number, and the old one was the bug. |
 | `a_section_survives_the_loss_of_its_largest_zone_and_one_more_elder` | It passes now, and shares its set-up and its assertion with a second test, through two functions. The steps are the same. | Stricter: the same twelve sections, steps and assertion, and now all must pass. |
 | `last_copy_on_a_revoked_node`, the set-up of L17's three tests | Its network now has a stable contact. Without one, the expected failure failed under a live grant too, as the node found no section. Seeds, faults and assertions are the same. | The expected failure did need it. But the two tests that passed had shown a hand-over without a contact, and no longer did. They have their old set-up back, and only the expected failure and its control have the contact. |
-| `an_audit_without_a_link_notices_a_nameless_record_that_every_node_has_forgotten`, `…_a_lost_record_of_an_earlier_version` | Both need nodes that have forgotten the record, so they now delete each [index](bug-far-copies.md#after-a-restart) too. The first one's old steps pass, as `…_that_was_lost_before_a_restart`. | As strict. With the index, the second would pass without any walk of the versions. The first one's old steps are kept, with the same assertion. |
+| `an_audit_without_a_link_notices_a_nameless_record_that_every_node_has_forgotten`, `…_a_lost_record_of_an_earlier_version` | Both need nodes that have forgotten the record, so they now delete each [index](bugs/far-copies.md#after-a-restart) too. The first one's old steps pass, as `…_that_was_lost_before_a_restart`. | As strict. With the index, the second would pass without any walk of the versions. The first one's old steps are kept, with the same assertion. |
 | `World::delete_file` | It went through the node's own deletion. Now the simulated index keeps the chunk, as the real one does. | As strict, and nearer to a real disk. The judge is told of the loss as before. |
 | `one_elder_cannot_undo_a_demotion` | It passes now, and shares its set-up and its assertion with a second test, through two functions. The steps are the same. | As strict: the same steps and assertion. |
 | `short_reads_at_every_keeper_do_not_stop_get…`, `gaps_on_many_paths_do_not_make…` | Each shares a part of its set-up with a new test, through a function. The steps and assertions are the same. | **As strict.** A second developer compared both with their old bodies: lines have only moved. |
@@ -747,16 +747,16 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | The disk in `power_loss.rs` | After a folder's sync is lost, what it names is kept open. Otherwise a folder that was removed and made anew got the same inode, and was taken for unchanged, which no real disk does. | As strict, by a second developer's reading. A name that is left alone after the lost sync keeps its inode, and is still lost. Only one that is made anew now counts as changed. |
 | `uploads_that_are_not_stored_use_the_hours_trust_up…` | It passes one more argument, for a source without a grant. | As strict, by a second developer's reading: the numbers and the assertions are the same. |
 | `a_pass_has_its_committed_bytes…` | Its fixture was signed for the default network, which then got six spares, so it failed. It now has parameters of its own, like the protocol's fixtures, and was written afresh. Only the two signatures differ. | As strict, by reading: only the parameters are fixed, and the bytes are still compared. |
-| `a_late_proposal_has_all_but_the_joins_and_versions` | It demanded such a proposal after any f+1 failed rounds, which [shut slow sections](bug-revoked-grant-writes.md). Its elder now first ignores a revoked proposal. The assertion is the same. | As strict about what is left out. The case that it gave up was a bug, and `a_section_whose_proposals_are_always_late…` demands the opposite there. |
+| `a_late_proposal_has_all_but_the_joins_and_versions` | It demanded such a proposal after any f+1 failed rounds, which [shut slow sections](bugs/revoked-grant-writes.md). Its elder now first ignores a revoked proposal. The assertion is the same. | As strict about what is left out. The case that it gave up was a bug, and `a_section_whose_proposals_are_always_late…` demands the opposite there. |
 | `versions_come_back_to_both_halves_of_a_section_that_has_split_meanwhile` | Its body has become a function that a second test shares. Its steps and its assertion are the same. | As strict: with no side lost, the function kills nobody, and the seed and the steps are the same. |
 | `testing/promises`: a forger's receipts | A holder that lies as `forger` counted as a copy for B1, though its receipts are either true or invalid. It no longer does. The old judge misses the new doctored record. | **Stricter.** A second developer read the forger: it only tampers with its node's own reply, or signs for another network, so none of its false receipts verifies. With the change taken back, the judge misses the doctored record. A clean record of `smoke` passes. |
 | `testing/promises`: leavers that take over 400 s | The recorder ended `node leave` then, and never saw that node go. So it counted as running, and the three minutes began while nodes were still leaving. The command still ends at 400 s and is judged as before (D22), but the node is watched until the run ends, and its departure is recorded. This puts the three minutes off, as every other departure does. The doctor has a record that must fail 181 s after such a departure, and one that must pass at 176 s, which the old judge fails. | **As strict as B7, which the old judge overstated:** a departure is churn. A second developer saw the record at 181 s caught, and the one at 176 s pass, which fails with the change taken back. Only an exit with 0 counts as a departure, and the recorder ends nodes with SIGKILL alone, so no fault can pass for one. The wait for a slow leaver is no excuse, by the next row, and D22 is judged as before. |
 | `testing/promises`: a miss of B7 before a late leaver | Only the time after a calm's last departure was judged. Now each stretch of over 180 s without one is. The old judge misses the new doctored record. | **Stricter.** It only adds checks. A second developer took it back, and the judge then missed the doctored record. |
 | `testing/promises`: a gateway's lag behind a name | A lag of under 5 s behind an announced version was only a note, outside `name-lag`. The documents now promise none (D80), so it fails every scenario. The rules for 5 s stay. | **Stricter.** A note became a violation, and both older rules are as they were. A second developer took it back, and the judge then missed the doctored record. With all four changes it catches 117 of 117. |
-| The checker: repair windows, rot, removals and withdrawals | Four exemptions [are gone](bug-judges-excuse-too-much.md). Their four expected failures in `made_up.rs` now pass, and each has gained innocent twins. That of the window has also gained a first look at all five holders, without which nobody can know that it has closed. | Accepted, by reading: each rule is stricter than the one before ([the attack](bug-judges-excuse-too-much.md#the-attack)). |
+| The checker: repair windows, rot, removals and withdrawals | Four exemptions [are gone](bugs/judges-excuse-too-much.md). Their four expected failures in `made_up.rs` now pass, and each has gained innocent twins. That of the window has also gained a first look at all five holders, without which nobody can know that it has closed. | Accepted, by reading: each rule is stricter than the one before ([the attack](bugs/judges-excuse-too-much.md#the-attack)). |
 | `lab run`: a look at the disks | It lists the nodes' files before each fault that destroys copies, which puts that fault off by the time that this takes. The plan's draws are as they were. | Accepted, by reading. The look draws nothing, and bears with files that go meanwhile. |
 | The simulator: rot, and tries | No reader shows a node its damaged files any more. After the faults each read and write has one try, also among liars. A lossy network must first pass the old demand, and then the new one without loss. `the_sweep_demands_that_a_calm_network…` was an expected failure, and now expects the judge to object. | Accepted. The old demand is still made first. A doctored run now shows the rule for rot, and passes the sweep if the reader is put back. |
-| `sim exodus` | Far copies bind a read unless messages are held back. The stable contact for all has become a fresh ticket for those who know nobody, given after the dead have restarted. The faults of a seed are as they were. A second run, without held messages, has the contact. | Accepted. It also helps all who are lost at once, which was changed after seed 276010 had failed. That is [still stricter](bug-judges-excuse-too-much.md#the-attack) than the contact for all. |
+| `sim exodus` | Far copies bind a read unless messages are held back. The stable contact for all has become a fresh ticket for those who know nobody, given after the dead have restarted. The faults of a seed are as they were. A second run, without held messages, has the contact. | Accepted. It also helps all who are lost at once, which was changed after seed 276010 had failed. That is [still stricter](bugs/judges-excuse-too-much.md#the-attack) than the contact for all. |
 | The two runs of `slow_readers.rs` | They take turns. CI gave them two threads, so the new one filled the machine beside the one that had always run alone. Workloads and assertions are the same. | As strict, by reading: the lock only orders them, and each network is stopped before the lock is let go. |
 | `repair_is_in_time_after_six_neighbours_have_gone_at_once` | It passes with the new default of six spares. Its steps are the same, in a function that it shares with a new expected failure for eight, which also checks that a quorum is left. | The steps and the limit are the same. But six of eleven keepers leave five copies, so it now shows the spares and asks little of the links. Seven of 48 passed when run once by hand. |
 | `sections_too_small_for_all_spares_take_as_many_as_fit`, `a_made_up_chunk_costs_at_most_20_calls…` | Both also cover six spares. With a `--merge-at` of 10, five now fit. | As strict. The one changed value is the intended change, and the limit of 20 calls stands. |
@@ -765,36 +765,36 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `a_few_lost_messages_do_not_keep_a_full_node_from_making_room` | It was an expected failure. It now runs through all its 40 seeds, and so is marked as slow. Nothing else has changed. | As strict: the diff changes only the marker, and CI runs the slow tests. |
 | `chunks_of_failed_writes_do_not_keep_saved_ones_short_of_copies` | It was an expected failure. Its steps are the same, in a function that a second test shares. That one has a new publisher for each ten writes, and is the expected failure now. | As strict: the first test keeps its one publisher, its seed and its assertion. |
 | `audit_says_when_a_holder_has_no_room` | It waits until the node has taken up its lowered capacity, as the `put` could get in first, and then nothing was short. | As strict, by reading: the set-up was wrong, and the assertion is the same. |
-| `the_readers_guide_works_and_wget_and_rclone_mirror_a_collection` | It has three more files, with `%` in their names or beside one ([W26](bug-wget-and-percent-signs.md)), and runs the guide's `wget` with its two new flags. The assertions are the same. | Stricter, by a second developer's reading. No file is gone, each copy is still compared whole by `diff -r`, and the flags come from the guide's own line. |
+| `the_readers_guide_works_and_wget_and_rclone_mirror_a_collection` | It has three more files, with `%` in their names or beside one ([W26](bugs/wget-and-percent-signs.md)), and runs the guide's `wget` with its two new flags. The assertions are the same. | Stricter, by a second developer's reading. No file is gone, each copy is still compared whole by `diff -r`, and the flags come from the guide's own line. |
 | `a_put_is_refused_if_the_sync_of_another_has_lost_its_name` | Its set-up loses a deletion's sync of the folder. That is now the second sync, as the index comes first. The set-up still demands that the deletion fails, and the assertions are the same. | As strict, by reading. A lost sync of the index only warns, so the demanded failure can only be the folder's. |
 | The record of power cuts (`lab host`, `lab healed`) | A fault from outside named no node and had no length. So the newer check of removals took nodes without power for healthy: 17 times in a trial of 80 s (seed 1, at 8f69dae). It now names the host's nodes, from their last log line or from the start of the cut. The judge is unchanged. `the_checker_objects_to_the_removal_of_a_healthy_node` has three more records: such a fault excuses no other node, and no later removal. | As strict for lost chunks, by reading: such a fault is no failure in a repair window. The judge now also takes the named nodes for away during the fault, as it does for a kill. A cut is dated from the host's last log line, so after a quiet spell a wrong removal of that host's nodes just before the cut would be excused. |
-| `restoring_a_withdrawn_version_whose_top_is_spared_gives_no_chunk_a_new_path` | This expected failure demanded that `restore` refuse. [The fix](bug-purge-takes-earlier-versions.md#withdrawals-that-a-publisher-cannot-see) is in the purge, so `a_withdrawn_version_that_can_still_be_restored_spares` has the same set-up, purges, restores, and demands the record's bytes. The test of a part shares that set-up and keeps its assertions. | As strict, by a second developer's reading. The old test named one way to keep the record, and the new one demands that it is not purged and can be read after the `restore`. |
+| `restoring_a_withdrawn_version_whose_top_is_spared_gives_no_chunk_a_new_path` | This expected failure demanded that `restore` refuse. [The fix](bugs/purge-takes-earlier-versions.md#withdrawals-that-a-publisher-cannot-see) is in the purge, so `a_withdrawn_version_that_can_still_be_restored_spares` has the same set-up, purges, restores, and demands the record's bytes. The test of a part shares that set-up and keeps its assertions. | As strict, by a second developer's reading. The old test named one way to keep the record, and the new one demands that it is not purged and can be read after the `restore`. |
 | `s49_two_publishers…` (real processes) | It demanded that the gateway had moved on by the time of the split. Once that came under 2 s after the gateway's start, and a gateway may lag by 5 s. It is now watched until 5 s after the last version, and must then give exactly that one. | Stricter, by reading. The old assertions all stay, and the last version is now demanded, after the lag that is promised. |
-| The checker's Placement, for a full holder without a quorum | It asked the impossible in `nights` (seed 179511, at 8f69dae). A disk of 4 MB stood in for dead elders, was a holder of all its 260 files, had 105 kB free and lacked 518 kB. Only a quorum can grant a smaller radius, and the seven chunks had ten copies or more. Promise 5 then means "the first five that can serve". Such a node is now passed over, if it has no spare or extra copy, what it lacks does not fit, and the next five do have the chunk. So unlike the excuse of [J3](bug-checker-excused-crammed-disks.md) it cannot hide a chunk with four copies. `the_checker_passes_over_a_full_holder_only_if…` has five doctored records. The record of `full` of that day keeps 1,337 of its 1,374 violations. J3's own record is in an older format, and was not judged again. | The old rule was wrong there, and the new one hides no chunk with under five copies, by reading. It is wider than needed: a node is passed over if all that it lacks does not fit together, even if much of it would. That holds only while lasting faults keep its section from deciding. |
+| The checker's Placement, for a full holder without a quorum | It asked the impossible in `nights` (seed 179511, at 8f69dae). A disk of 4 MB stood in for dead elders, was a holder of all its 260 files, had 105 kB free and lacked 518 kB. Only a quorum can grant a smaller radius, and the seven chunks had ten copies or more. Promise 5 then means "the first five that can serve". Such a node is now passed over, if it has no spare or extra copy, what it lacks does not fit, and the next five do have the chunk. So unlike the excuse of [J3](bugs/checker-excused-crammed-disks.md) it cannot hide a chunk with four copies. `the_checker_passes_over_a_full_holder_only_if…` has five doctored records. The record of `full` of that day keeps 1,337 of its 1,374 violations. J3's own record is in an older format, and was not judged again. | The old rule was wrong there, and the new one hides no chunk with under five copies, by reading. It is wider than needed: a node is passed over if all that it lacks does not fit together, even if much of it would. That holds only while lasting faults keep its section from deciding. |
 | `a_list_is_not_held_up_by_peers_that_have_fallen_silent` | A node now goes through its peers from its own key on, so the set-up sorts them that way. The one with the list still comes last, and the limit is the same. | As strict, by reading. The order is that of `sources`, and five waits of 10 s would still break the limit. |
 | `quorum`, in `testing/promises` | At seed 901 a handover unseated one of its seven victims 0.4 s before the kill, so the quorum stayed, and the gateway rightly showed no lost one. The set-up now looks again, and kills elders until seven of those who sit are dead. The judge is the same. | As strict, by reading. The old set-up could leave the quorum in place. The new one kills no fewer, and no more than seven who sit. |
 | `a_version_that_is_being_decided_as_its_grant_is_revoked_is_not_called_refused` | It drops all votes, and not only precommits. As first written it passed without its fix, and now it fails. The assertions are the same. | As strict, by a second developer's reading of the diff: only the filter has changed. That it fails without the fix was not run again. |
 | `lab run --notices`, in a calm without a quorum | It waited for the steward's last order before it gave the quorum back. But a withdrawal and a purge now need every section's quorum, so `notices` (seed 179513, at 8f69dae) hung in round 3. After 45 s it now goes on, and waits for that order once the quorum is back. Faults, censuses and the judge are the same. Only the one chunk whose order is under way has no read that must succeed or fail in that calm, and the later rounds have those. An order that never ends still fails the run, after 720 s and not 360. | The old wait was wrong, and no judge has changed, by reading. The excused reads are those of one seed, from its withdrawal until the next one or the end of the orders. The doubled wait for an order also holds in rounds that keep their quorum, where it was not needed. |
-| `a_full_member_that_keeps_naming_itself_does_not_pile_up_samples` | It demanded 8 to 16 open samples. They are now asked for one at a time ([P29](bug-repair-stalls-on-slow-uplinks.md)), so it demands 1 to 5. The upper bound is the one that it is about. | As strict, by reading. The upper bound has fallen, the 90 namings are the same, and the lower bound still shows that a sample is taken. |
-| `lab run --collude` | The coalition is of one zone, and since [P13](bug-zone-and-one-more.md) a zone gets five seats of 19. So `colluding-elders` (seed 179505, at 8f69dae's system) broke no promise, but failed for want of an entry with f liars seated. One more liar now joins from another zone, which gives its section six. More would exceed f after a merge. The demand for that figure is the same. | Stricter, by reading: it has one more liar, no section gets over f, and the judge is the same. |
+| `a_full_member_that_keeps_naming_itself_does_not_pile_up_samples` | It demanded 8 to 16 open samples. They are now asked for one at a time ([P29](bugs/repair-stalls-on-slow-uplinks.md)), so it demands 1 to 5. The upper bound is the one that it is about. | As strict, by reading. The upper bound has fallen, the 90 namings are the same, and the lower bound still shows that a sample is taken. |
+| `lab run --collude` | The coalition is of one zone, and since [P13](bugs/zone-and-one-more.md) a zone gets five seats of 19. So `colluding-elders` (seed 179505, at 8f69dae's system) broke no promise, but failed for want of an entry with f liars seated. One more liar now joins from another zone, which gives its section six. More would exceed f after a merge. The demand for that figure is the same. | Stricter, by reading: it has one more liar, no section gets over f, and the judge is the same. |
 | `the_readers_guide_works_and_wget_and_rclone_mirror_a_collection`, again | It mirrors one more file, with a long name that is not ASCII. | Stricter, by reading: one more file, and nothing else has changed. |
-| `a_tight_section_recovers_from_each_night` | It is no longer [expected to fail](bug-full-section-deadlock.md#the-mornings). Its 16 seeds now all run, so they are spread over three tests. The set-up and the assertions are the same. | Stricter, by reading: the same 16 seeds must now pass. As before, a seed whose chunks are off their holders before the first night has no night, and passes unseen. A second reader agrees. |
+| `a_tight_section_recovers_from_each_night` | It is no longer [expected to fail](bugs/full-section-deadlock.md#the-mornings). Its 16 seeds now all run, so they are spread over three tests. The set-up and the assertions are the same. | Stricter, by reading: the same 16 seeds must now pass. As before, a seed whose chunks are off their holders before the first night has no night, and passes unseen. A second reader agrees. |
 | `a_tight_section_recovers_from_each_night`, again | The steps of one night have moved, unchanged, into `assert_recovery`, which a new test shares. | As strict, by reading: the same steps, sleepers, seeds and assertion. |
 | The checker's Placement, for a full holder without a quorum, again | Promise 5 passes over a disk that stays full. The rule above added up all that a node lacked, and so also passed over an empty disk that had fetched nothing. Now the chunk itself must not fit, with 400 bytes counted for each file's inode and name, as the node does. That explains the 105 kB that seemed free beside 260 files. The test has that record too. `nights` still has no violation of Placement, and `full` its 1,337. | Stricter than the rule before it, by reading. It needs a lost quorum, a disk that holds only a holder's copies, no room for that chunk, and five copies on the next who can serve. Promise 5 grants that. |
-| `of_two_copies_that_sign_at_once_one_says_that_a_withdrawal_is_lost` | It was [W11](bug-withdrawal-reported-but-lost.md)'s expected failure, and is now a regression test with the same set-up. It demands that the first command ends well, that the held-up one fails and says why, and that its advice brings back the lost withdrawal. The same race without a quorum is the new expected failure. | Stricter, by reading: it names the command that must fail, and demands both withdrawals in the end. The new expected failure shows only that both end well, and no longer looks whether a withdrawal is lost. |
+| `of_two_copies_that_sign_at_once_one_says_that_a_withdrawal_is_lost` | It was [W11](bugs/withdrawal-reported-but-lost.md)'s expected failure, and is now a regression test with the same set-up. It demands that the first command ends well, that the held-up one fails and says why, and that its advice brings back the lost withdrawal. The same race without a quorum is the new expected failure. | Stricter, by reading: it names the command that must fail, and demands both withdrawals in the end. The new expected failure shows only that both end well, and no longer looks whether a withdrawal is lost. |
 | `lab run --notices`, the turns of the orders | Each storm began again with a purge, and revoked a grant only as its third order. Orders now wait for quorums, so `notices` (seed 179513, at 153dc39) broke no promise, but failed for want of a revocation. The turns now go on from storm to storm. The demand for all three is the same. | As strict, by reading: no judge or demand has changed. Each turn adds one withdrawal, so their count is the right place to go on from. |
 | `scattered`, in `testing/promises` | Its set-up gave up once, before any fault, as 130 addresses had made only nine sections. It now adds nodes until there are ten, and still demands that. Nothing else has changed. | As strict, by reading. It only adds nodes before any fault, and ten sections are still demanded. |
 | The recorder's packet filter, in `testing/promises` | In `liars` 1001 an upload had no answer in 100 s. The recorder's own connection could inherit the mark of a cut-off node's failed call to the same gateway, and was then dropped as that node's. A side experiment shows this, and that it ends once the recorder's packets set their own mark. No party's packets, and no rule of the judge, have changed. | As strict, by reading: it changes only the mark of connections that the recorder itself opens, and those were never to be cut. That this caused the failure is likely, and not proved. |
 | The recorder's `leave`, in `testing/promises` | In `smoke` 1001 it ran `node leave` 22 ms after it had started that node, and the command ended before the node's first line of log. It said that no node runs, so the node was never asked. The recorder now waits until the node's `status.json` names the new process, but only until that is 5 s old, and then runs the command once, as before. The judge and the plan of faults are the same. Of six leaves straight after a start, five failed before, and none now. | As strict, by reading. No node runs before its status is written, so the command was right. It still runs once, and a node that is not found 5 s after its start still fails. |
 | The set-up of `an_elder_with_an_old_disk_confirms_nothing_until_it_has_caught_up` and `a_map_from_an_old_disk_is_never_shown_as_current`; `grow_halves` in `refound.rs`, and `grow` in `history.rs` | The first failed in CI, and then in 9 of 96 runs: it waited six minutes for a confirmation from a node that had no seat. It chose its elder as soon as the eighth node was an adult, and in all nine the next entry was the handover that gave that node the chosen one's seat. These set-ups now wait until no handover or split is due (`Network::settle_seats`), as `dev` does at its start. Faults, limits and demands are the same. It then passed 96 of 96. | As strict, by reading. The diagnosis fits: a promotion and its handover are two entries. The wait asks the signed state what is due, at the very hash that the map shows, so a handover that never comes now fails the test too. The elder still gets its old disk, and the same demands follow. |
 | The end of a fleet's plan, where one process plays several shares | On overloaded cores all three of the fleets' tests failed: reads were "unavailable" and writes found no elders, all after the plan's last second. Each host killed its nodes once its own work was done, and recorded no fault, while another share's last reads and writes were still under way. The nodes now run until every share has finished. The phases, the load, each request's own time limit and the judge are the same. Nine runs on crowded cores then passed. | As strict, by reading. The deaths were the harness's own and in no record. No request gets more time, and a share that fails or panics does not hold the others. Shares in separate processes still end by themselves, so a real fleet can still meet this. |
-| `a_publisher_that_cannot_reach_the_elders_saves_through_other_members` | Before it was first committed, it failed and was eased: the nodes were cut off before any write, and no longer after one. It stays as it is. The harder case is now `a_publisher_that_loses_the_elders_after_it_has_written_saves_through_other_members`, and [the system is fixed](bug-no-elder-in-reach.md#nodes-that-have-just-dropped-out-of-reach) for it. | Stricter. The new test has the same seeds, cuts and demands, with writes before the cut, and the eased one stays. The test as first written was never committed, so it could not be compared. |
+| `a_publisher_that_cannot_reach_the_elders_saves_through_other_members` | Before it was first committed, it failed and was eased: the nodes were cut off before any write, and no longer after one. It stays as it is. The harder case is now `a_publisher_that_loses_the_elders_after_it_has_written_saves_through_other_members`, and [the system is fixed](bugs/no-elder-in-reach.md#nodes-that-have-just-dropped-out-of-reach) for it. | Stricter. The new test has the same seeds, cuts and demands, with writes before the cut, and the eased one stays. The test as first written was never committed, so it could not be compared. |
 | `a_publisher_that_cannot_reach_the_elders_publishes_through_other_members`, and `returns_to_a_section_without_names` | The first was P31's expected failure, and is now a regression test with the same body. The second can now let records rot, and its two old callers ask for none. | As strict. The first has lost only its mark and its comment. With no rotten record the second does what it did. |
 | `forge_a_version`, in `every_signature_check_refuses_something` | It failed, as it should, once a forwarder checked a version's signature and no forger reached that check. The same forged version now also goes to a forwarder. | Stricter. The elder gets the same forgery and must give the same refusal, and now the forwarder must too. |
-| `without_a_quorum_one_of_two_copies_that_sign_at_once_says_that_a_withdrawal_is_lost`, `without_a_quorum_a_notice_gets_through_and_the_command_says_what_it_could_not_check` | The first was [W11](bug-withdrawal-reported-but-lost.md)'s expected failure, and is now a regression test with the same set-up. Both demand an error where there was a warning. `sign_at_once` takes the command to hold up. Tests' shells give a steward's command 360 s for its confirmation. | Stricter, by reading. The set-up is the same, and both now demand a failure with its text, the first also that the advice finds the lost withdrawal. The 360 s bound only a wait that used to end in a pass after 20 s. |
+| `without_a_quorum_one_of_two_copies_that_sign_at_once_says_that_a_withdrawal_is_lost`, `without_a_quorum_a_notice_gets_through_and_the_command_says_what_it_could_not_check` | The first was [W11](bugs/withdrawal-reported-but-lost.md)'s expected failure, and is now a regression test with the same set-up. Both demand an error where there was a warning. `sign_at_once` takes the command to hold up. Tests' shells give a steward's command 360 s for its confirmation. | Stricter, by reading. The set-up is the same, and both now demand a failure with its text, the first also that the advice finds the lost withdrawal. The 360 s bound only a wait that used to end in a pass after 20 s. |
 | `revoked_grant_without_quorum`, `the_services_key_is_replaced_while_a_thief_has_the_stewards`, `refound_seats_revoked_nodes`, `nothing_is_published_that_was_withdrawn_while_its_version_waited_to_be_saved`, `written_by_one_answer`, and four tests in `years.rs` | They run a steward's command where the first section may be unable to confirm it. They took its warning, and now take the error that has replaced that, and no other (`Shell::delivers`). So do the lab's load of notices and the recorder of promises, which still demand that the notice takes effect. | As strict, by reading. They take two errors, for no confirmation and for entries that cannot be read, and each was that warning before. An undone notice still fails them. The recorder counts such a command as done, so the judge demands its effect as before. Neither then nor now does it judge a command that goes unconfirmed although there is a quorum. |
 | `section_with_notices` in `scenarios/sizes.rs` | It needs a notice that the section has not adopted. Sections now adopt every notice (W11), so the running members are not told of that one. The assertions are unchanged. | As strict, while no member asks the stable contact for that notice. If one did, both tests would pass with no padding tried, so the set-up now asserts that the section has not adopted it. |
-| `passes_without_a_forgotten_record`, the made-up nodes in `audit::tests::liars`, and the tests in `store/src/index.rs` | The first takes the number of nodes that keep their index, and does not judge a report that fails with no short chunk. Honest made-up nodes answer that they have lost nothing. The index's tests give stamps ([W5](bug-audit-passes-rotten-copies.md)). | Stricter, by reading. An audit that fails for another reason no longer counts as having noticed the loss. The index's tests keep their assertions, and one also checks the stamps. |
+| `passes_without_a_forgotten_record`, the made-up nodes in `audit::tests::liars`, and the tests in `store/src/index.rs` | The first takes the number of nodes that keep their index, and does not judge a report that fails with no short chunk. Honest made-up nodes answer that they have lost nothing. The index's tests give stamps ([W5](bugs/audit-passes-rotten-copies.md)). | Stricter, by reading. An audit that fails for another reason no longer counts as having noticed the loss. The index's tests keep their assertions, and one also checks the stamps. |
 | The lab's `Victims::draw`, and `s03_a_split_happens_amid_handovers_and_a_death_every_second` | It failed once in five runs on busy cores, with four of seven elders alive. The harness is to leave every section a quorum. Two elders were dead, and it killed a node that by its map had no seat, within a quarter of a second of the handover that seated it. While f elders are down, a hit that falls on a node without a seat now goes to the one that ranks last for one. The test also looks at the map after its joins, and not before. As many nodes die, as often, and elders die by the same rule. | The old harness broke its own rule, by reading, and no promise holds without a quorum. As many die, and an elder is passed over exactly as before. It is a little narrower: while f are down, no successor dies any more, also where the quorum would have stayed. With fewer down one still can. |
 | `a_half_stops_although_its_map_has_only_the_steps_of_a_0_half_that_is_past_the_order`, its last assertion; the simulator's check of an order's signature | It demanded that a half go on if a higher order has replaced the new elders of the 0-side. That left two owners (W1): `a_half_stops_although_its_map_has_obeyed_a_later_order_for_the_0_side_first` has such a history. It now demands that the half stop. The root's signature now also covers the order's list of re-foundings, and the simulator checks it so. | Stricter for safety, by reading: one case that had to go on must now stop, and the checks that a forged order stops nobody are unchanged. It costs that half its writes until the root re-founds it. The simulator's check follows the new format, and covers more. |
 | `behead` and `a_merged_section_stops…` in `refound.rs`; `the_guide_leads_from_nothing_to_an_archive…` | They chose elders just after a node's return or a merge, when a handover is due. A victim that was unseated meanwhile left the quorum in place. The first two now wait for the handover. The guide's test kills three who also sat before the restart. The numbers of victims and the assertions are the same. Found by reading. | As strict, by reading: the same number die, and they now surely sit. The guide's test has at least six to choose its four from. `refound_keeps_every_chunk…` hung once without this change, straight after its second `behead`, which fits. |
@@ -806,30 +806,30 @@ Tests and judges that were changed while the bugs of 9196d54 were fixed.
 | `drained`, in `testing/promises` | At seed 1101 its set-up broke off before any fault, as its 30 keys had made more than two sections. It now takes two siblings among the deepest. Of two sections those are the same as before. The faults and the judge are the same. | As strict, by reading. A deepest section's sibling is as deep, so the first two are siblings. With two sections nothing changes. With more, the merge that is staged is no longer one into the root. |
 | `s03_a_split_happens_amid_handovers_and_a_death_every_second`, again | The mend above counts only the dead who sit. While fewer than f of those are down, a successor can still be killed after its "ready", and then a sitting elder, so that the new set begins with three of seven dead. The draw now leaves out those whom a sitting or a due set needs, and takes another node. So no second passes without a death any more. Found by reading. | As strict, by reading. It spares only a node whose death would be beyond f in a sitting or a due set, where nothing is promised, and more seconds now have a death. The demands are the same. A second in which the sections cannot be read still has none. |
 | `one_owner_is_left_if_a_stopped_half_is_re_founded_alone…`, and the second wait of `refound_keeps_every_chunk…` | These had no row. The first was W1's expected failure, and has lost that mark. The second now tells the command's last error when it gives up. | As strict, by reading: the first has the same body, and the second the same command and limit. |
-| `uploads_that_break_off_are_charged_their_window` | It demanded that headers alone be charged a window each, which let a stranger use up a limited node's download for next to nothing ([P33](bug-abandoned-uploads-pass-the-limit.md#the-attack)). One upload now first brings the bytes, before the clock starts. The ten that follow and the bound are unchanged. | As strict, by reading. The old test demanded the abuse. The first upload brings enough for all eleven charges, and is over before the clock starts, so only the charges can fill that second. A slow machine can only lengthen it. |
-| `members_that_are_too_slow_for_a_whole_page_still_give_the_history` | Before it was first committed (c700d747), it failed and was eased from `unrecorded()` to `Records::default()`, under which none of its entries is old. That hid [a wrong answer](bug-audit-pages-too-long.md#the-first-fix-was-not-enough-and-its-test-was-eased). It now runs with both. | The easing broke the rule, and is undone. Stricter, by running it: on the code before the second fix it fails at 1,000 B/s, with no fault and 0 of 403 entries, and now it passes. The story, speeds and assertion are the same. The draft was never committed, so it could not be compared. It gives each answer a link of its own, and so misses [a slow link of the auditor's](bug-audit-pages-too-long.md#the-second-attack). |
+| `uploads_that_break_off_are_charged_their_window` | It demanded that headers alone be charged a window each, which let a stranger use up a limited node's download for next to nothing ([P33](bugs/abandoned-uploads-pass-the-limit.md#the-attack)). One upload now first brings the bytes, before the clock starts. The ten that follow and the bound are unchanged. | As strict, by reading. The old test demanded the abuse. The first upload brings enough for all eleven charges, and is over before the clock starts, so only the charges can fill that second. A slow machine can only lengthen it. |
+| `members_that_are_too_slow_for_a_whole_page_still_give_the_history` | Before it was first committed (c700d747), it failed and was eased from `unrecorded()` to `Records::default()`, under which none of its entries is old. That hid [a wrong answer](bugs/audit-pages-too-long.md#the-first-fix-was-not-enough-and-its-test-was-eased). It now runs with both. | The easing broke the rule, and is undone. Stricter, by running it: on the code before the second fix it fails at 1,000 B/s, with no fault and 0 of 403 entries, and now it passes. The story, speeds and assertion are the same. The draft was never committed, so it could not be compared. It gives each answer a link of its own, and so misses [a slow link of the auditor's](bugs/audit-pages-too-long.md#the-second-attack). |
 | `a_certified_removal_without_evidence_is_invalid` | Its set-up has moved into `Story::remove_without_evidence`, which new tests share. | As strict: the same steps and the same assertion. It passes before and after the fix. |
-| `a_false_checkpoint_loses_no_write_of_a_publisher_who_reaches_honest_nodes` | A true checkpoint now comes before the false one. Without one, the founder's key alone decides the outcome by chance. That case is kept as `the_founders_key_loses_no_write_of_a_new_publisher…`, an expected failure. | **Eased, and restored.** The true checkpoint let it pass while its own case still lost writes, and the expected failure that took its place lacked the thief's proposal. It has its old set-up again, and passes since a new client [compares its nodes' pasts](bug-retired-founder.md#a-new-party-that-hears-of-no-checkpoint). The other set-up is now `a_false_checkpoint_after_a_true_one_loses_no_write`. Nor did any test still show the write that the thief of both keys loses: `a_checkpoint_by_both_stolen_keys_loses_no_write…` does. |
-| Every test, scenario and tool that signs a checkpoint: `years.rs` (both), `by_hand.rs`, the map's tests, the fuzzer, the lab, `checkpoints` and `provinces` | A checkpoint needs [a second signature](bug-stolen-keys-and-many-sources.md#a-second-signature), so they now give it. The thieves of the `s48` tests and of the map's tests have both keys. No assertion was removed. | As strict. Each keeps its demands, limits and seeds, and only adds the second signature. `await_checkpoint` demands as much or more, and `a_running_service…`, `a_replaced_services_key…` and `every_signature_check…` demand more. The fixtures differ by the notice's format. The Rust tests of `years.rs`, `by_hand.rs` and the map were run. The scripts and the lab were read, and the fuzzer was compiled. |
+| `a_false_checkpoint_loses_no_write_of_a_publisher_who_reaches_honest_nodes` | A true checkpoint now comes before the false one. Without one, the founder's key alone decides the outcome by chance. That case is kept as `the_founders_key_loses_no_write_of_a_new_publisher…`, an expected failure. | **Eased, and restored.** The true checkpoint let it pass while its own case still lost writes, and the expected failure that took its place lacked the thief's proposal. It has its old set-up again, and passes since a new client [compares its nodes' pasts](bugs/retired-founder.md#a-new-party-that-hears-of-no-checkpoint). The other set-up is now `a_false_checkpoint_after_a_true_one_loses_no_write`. Nor did any test still show the write that the thief of both keys loses: `a_checkpoint_by_both_stolen_keys_loses_no_write…` does. |
+| Every test, scenario and tool that signs a checkpoint: `years.rs` (both), `by_hand.rs`, the map's tests, the fuzzer, the lab, `checkpoints` and `provinces` | A checkpoint needs [a second signature](bugs/stolen-keys-and-many-sources.md#a-second-signature), so they now give it. The thieves of the `s48` tests and of the map's tests have both keys. No assertion was removed. | As strict. Each keeps its demands, limits and seeds, and only adds the second signature. `await_checkpoint` demands as much or more, and `a_running_service…`, `a_replaced_services_key…` and `every_signature_check…` demand more. The fixtures differ by the notice's format. The Rust tests of `years.rs`, `by_hand.rs` and the map were run. The scripts and the lab were read, and the fuzzer was compiled. |
 | `a_false_checkpoint_loses_no_write…` again, and `the_founders_key_loses_no_write_of_a_new_publisher_before…` | The first has the set-up and the demand that it had as an expected failure, with its last part in a function that two more tests share. The second has lost its mark as an expected failure. | As strict. Compared with its text before the second signature, the first has the same set-up, ticket, command and demand. The second has the same body, with its 40 publishers. Both were run, and pass. Both also pass if the write is refused, as they always did; `once_the_root_has_retired_the_founder…` demands that it is saved. |
 | `copies_after_four_false_stamps`, in `scenarios/strays.rs` | It was split into `with_four_false_stamps` and `copies_left_behind`, for L24's new tests. | As strict. Its two callers take the same steps in the same order, with the same seed, limit and count. |
 | `lying_spares_do_not_let_a_leaver_go_with_a_last_copy_that_it_cannot_read_for_a_while`, `a_chunk_crosses_although_three_of_its_holders_say_that_they_have_it`, `waiting_leavers_stand_in_for_liars_that_say_they_leave` | They were the expected failures of L24, P35 and P28. | As strict. Each has lost only its mark, and lost or changed its comment. |
 | `lying_spares_do_not_let_a_leaver_go_while_its_transfers_to_the_honest_holders_fail` | It was corrected before it was first committed, and not run again without the fix. | Sound. Without the fix it fails, as the leaver goes before an honest holder has the chunk. The draft was never committed, so it could not be compared. |
-| `two_silent_holders_do_not_keep_a_leaver_with_a_rotten_copy_of_a_withdrawn_chunk`, and the two other tests of a withdrawn chunk's silent holders | No line has changed, but since L24's third fix they pass only because those holders still answer a request for a receipt. | They show less than their names say. Holders that answer nothing now keep the leaver, which has two expected failures under [H6](bug-liars-keep-a-leaver.md). |
+| `two_silent_holders_do_not_keep_a_leaver_with_a_rotten_copy_of_a_withdrawn_chunk`, and the two other tests of a withdrawn chunk's silent holders | No line has changed, but since L24's third fix they pass only because those holders still answer a request for a receipt. | They show less than their names say. Holders that answer nothing now keep the leaver, which has two expected failures under [H6](bugs/liars-keep-a-leaver.md). |
 | `small_leavers_that_stand_in_for_false_ones_come_to_rest_and_get_away` | Its draft killed its three liars, and on one seed two of them were among the four elders. With no quorum nobody could leave. The liars are now adults without a seat. It also demands what the draft only printed. | Changed by the reviewer who wrote it, and not checked by another. |
-| `numbers_only_rise_and_a_state_keeps_them_all` | It demanded that a state keep the last 16 of 20 re-foundings, which was the cause of [W1](bug-refound-after-a-merge.md#no-order-is-forgotten). It now demands all 20. | As strict. The list is still compared whole, and the checks of stale numbers are the same. It no longer bounds the list, so other tests now show that only the root can grow it, and where it gets too long. |
+| `numbers_only_rise_and_a_state_keeps_them_all` | It demanded that a state keep the last 16 of 20 re-foundings, which was the cause of [W1](bugs/refound-after-a-merge.md#no-order-is-forgotten). It now demands all 20. | As strict. The list is still compared whole, and the checks of stale numbers are the same. It no longer bounds the list, so other tests now show that only the root can grow it, and where it gets too long. |
 | `a_merged_section_stops_although_it_remembers_only_later…`, `copies_that_the_old_elders_of_a_re_founded_section_have_cleared…` | They were expected failures, and have lost that mark. | As strict: the bodies are the same. |
-| The simulator's disk | It takes two new records, `Cleared` and `Distrusted` ([L10](bug-old-disks-fork-the-history.md#cleared-by-deposed-elders)). | As strict. It does with them what the real journal does, which has a test with files. No judge reads either value. |
-| `a_vote_recovery_is_told…`, `a_forgotten_vote_at_the_end…`, `echo.rs`, `a_section_goes_on_although_a_copy_that_it_needs_has_forgotten_a_later_round` | They followed [a fix that failed](bug-old-disks-fork-the-history.md#a-fix-that-failed-forgotten-rounds). | None was eased, by reading. But the new search in `echo.rs` had no liar, and so missed the fork. All are back as they were. |
+| The simulator's disk | It takes two new records, `Cleared` and `Distrusted` ([L10](bugs/old-disks-fork-the-history.md#cleared-by-deposed-elders)). | As strict. It does with them what the real journal does, which has a test with files. No judge reads either value. |
+| `a_vote_recovery_is_told…`, `a_forgotten_vote_at_the_end…`, `echo.rs`, `a_section_goes_on_although_a_copy_that_it_needs_has_forgotten_a_later_round` | They followed [a fix that failed](bugs/old-disks-fork-the-history.md#a-fix-that-failed-forgotten-rounds). | None was eased, by reading. But the new search in `echo.rs` had no liar, and so missed the fork. All are back as they were. |
 | `a_state_keeps_no_more_re_foundings_than_the_root_can_have_made`, `forge_for_the_steward` | The first let 19 invented re-foundings stay, and the true one go. Two tests that let none stay have replaced it. The second has one more forgery. `Refounding::KEPT` is now `FEW`, with the same value. | Stricter. The old test bounded the list, and the new ones compare it whole, after a real merge and two real orders. The forgery is one more demand, and the old one follows it unchanged. `FEW` is 16 wherever `KEPT` was. |
 | `refound_parts`, `approve_as` | The first has moved out of its test, to be shared. The second is `approve` with the number as an argument. | As strict: the same body, and `approve` still passes 1. |
 | The draft of `former_copies_stay_copies_through_power_cuts…` | It failed at seed 6. It read the generation before the hour in which the nodes wait to consent, and now reads it after. | The draft was wrong. Its demand, put back for a run, fails at 9 of the 40 seeds, first at 6. In each the node was cleared at 1,000,000,000, and the section went on for two entries in that hour. All four consents name the slot after those, so the order is younger than the restore, and the node is rightly spared. |
 | The revert of a6f3216c | It took back that commit's tests with its code. | Complete. The tree differs from the one before a6f3216c only by the journal's account and the new test `liars_hide_no_decision_from_copies_that_are_shown_a_forgotten_round`. |
 | `returns_to_a_section_without_names`, again; the simulator's `missed_versions` | Its set-up has moved into `return_without_names`, which a new test shares. The world now notes the versions that nodes warn of. | As strict, by reading: the same steps, and the same two assertions in the same order. The note judges nothing, and draws no random number. |
-| `a_sleeper_that_was_long_cut_off_asks_its_ticket_within_three_minutes`, `an_elder_that_is_alone_in_an_empty_height_falls_quiet` | They were the expected failures of H23 and P36, and have lost that mark. | As strict: the bodies are the same. Neither showed all of its bug. [H23](bug-fresh-ticket-is-never-asked.md#the-fourth-attack) has two new expected failures, and [P36's fix was undone](bug-lone-elder-repeats-itself.md#two-fixes-that-failed), so its test has the mark again. Three tests of that silence went with the fix. |
+| `a_sleeper_that_was_long_cut_off_asks_its_ticket_within_three_minutes`, `an_elder_that_is_alone_in_an_empty_height_falls_quiet` | They were the expected failures of H23 and P36, and have lost that mark. | As strict: the bodies are the same. Neither showed all of its bug. [H23](bugs/fresh-ticket-is-never-asked.md#the-fourth-attack) has two new expected failures, and [P36's fix was undone](bugs/lone-elder-repeats-itself.md#two-fixes-that-failed), so its test has the mark again. Three tests of that silence went with the fix. |
 | `revoked_and_decided_apart`, before it was first committed | Its draft wrote version 2's record to the holders before it published, and failed. It now only publishes, and the elders store the record. | Sound. With the write put back, the simulator's judge stops the run, as deposed holders have acknowledged it after the re-founding. [The promises](../docs/promises.md) except just that, so no bug is hidden. The twin runs compare entries and states, which no write changes, and the thief's version is still decided and still must stay out. |
 | `a_node_that_restarts_without_a_quorum_asks_once_a_minute_until_that_is_back`, before it was first committed | Its draft allowed 360 requests an hour, and counted 3,643. The same node makes 3,432 with no restart, as it watches a dead node. The 360 now bound what the restart adds. | The draft was wrong, but the new form alone is not as strict. With H23's fix taken out the node makes 3,432 requests before its restart and 3,453 after, so the draft measured the older polling. But that polling also hides the questions: with one every 30 s the test still passes, with fewer requests (3,576 against 3,636), and it passes with no fix. It bounds only the whole traffic. `a_node_that_hears_no_quorum_doubts_its_start_once_a_minute` now pins the pace. |
-| `a_section_outlives_three_elders_that_are_wiped_in_a_minute_of_cuts_and_restarts` | It was [H27](bug-dead-elder-outlasts-a-storm.md)'s expected failure, and has lost that mark. | As strict. The body and the seeds are the same, and it fails when the old rule is put back. |
+| `a_section_outlives_three_elders_that_are_wiped_in_a_minute_of_cuts_and_restarts` | It was [H27](bugs/dead-elder-outlasts-a-storm.md)'s expected failure, and has lost that mark. | As strict. The body and the seeds are the same, and it fails when the old rule is put back. |
 | `repair_is_in_time_after_eight_neighbours_have_gone_at_once`, `repair_is_in_time_on_slow_uplinks_that_would_carry_it_in_two_minutes` | These expected failures are no longer left to `.ci/run`. | As strict, and run more often. Only `#[ignore]` has gone, and both still fail for the stated reason. |
 | `small_leavers_that_stand_in_for_false_ones_come_to_rest_and_get_away`, checked by another | Its draft killed three liars, two of them among the four elders on one seed. The liars now begin without a seat. | The draft was wrong, by reading. A quorum of four is three, leaving takes an entry, and promise 3 says that a side without a quorum changes nothing. The demands are at least as strict, by its author's account: the draft was never committed, so it could not be compared. It is a little narrower, as one liar with a seat is within the limit and is no longer drawn. This liar lies only about chunks, so its seat should not matter. Seats are looked at only when the liars are chosen, and not again when they are killed. |
 
@@ -849,7 +849,7 @@ The two tightenings are that reviewer's own, and nobody else has checked them. T
 
 ## The tests that were changed with vouchers
 
-These verdicts are by a reviewer who wrote neither [the fix](bug-revoked-node-with-a-last-copy.md#the-fourth-attempt-vouchers-after-the-write) nor the changes.
+These verdicts are by a reviewer who wrote neither [the fix](bugs/revoked-node-with-a-last-copy.md#the-fourth-attempt-vouchers-after-the-write) nor the changes.
 
 | test | change, and why | verdict |
 |---|---|---|
@@ -932,3 +932,8 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `the_stewards_folder_is_synced_after_each_file_that_is_replaced` | It counts six renames and not five, as an offline change of key now also writes `withdrawals.json`. Each must still be synced. A second reader finds it as strict. |
 | The script of slow clocks | Its successor is as strict. |
 | The testers' scripts of a new service key and of an outage's end | They still fail, and second readers agree that the scripts are wrong. One demands success of a command that now refuses. The other's `get`s had given up before any node answered. |
+
+## For 0.6.0
+
+| test | change, and why it is as strict or no longer applies | checked by an independent reading |
+|---|---|---|

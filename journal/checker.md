@@ -356,7 +356,7 @@ smaller radius that nobody could grant. 04a18a0 fixed that, and in the second ru
 [a known issue](../docs/known-issues.md#open-bugs). But one holder that lacked chunks was at 88%, and one had 73 copies to delete. We did not trace those.
 
 **The second bug: a revoked grant saved a chunk,** six minutes after its revocation. Holders go by the notice that their section has adopted, and this one had no quorum. So three holders took the chunk, repair spread it to 17 nodes,
-and a later write was acknowledged. By reading, that write asked first, which needs no grant. That has since been [fixed](bug-revoked-grant-writes.md).
+and a later write was acknowledged. By reading, that write asked first, which needs no grant. That has since been [fixed](bugs/revoked-grant-writes.md).
 
 **Homes recover slowly on a starved machine.** Their calms took 78 to 137 s. In `homes`, one section decided nothing until 64 and 80 s after the last fault, while nodes took live relays for dead and restarted their endpoints
 hundreds of times. We could not tell how much of that was the lack of processor.
@@ -405,15 +405,15 @@ Each run that was started is here, but for one of `notices` that was stopped aft
 
 - At 8f69dae it failed in round 2, a morning with room for 14 copies. Thirteen nodes that had come back stayed newcomers for 140 s, while the others forced each other's radii down. Two then grew before they had fetched, and lacked 141 copies.
   Four writes were refused as full. In the next night, without a quorum, those two were holders of far more than their disks take. Each chunk had five copies.
-  [Two fixes](bug-full-section-deadlock.md#the-mornings) followed, and at 8ef9ebf that morning was settled after 52 s. The newcomers' wait is not explained.
+  [Two fixes](bugs/full-section-deadlock.md#the-mornings) followed, and at 8ef9ebf that morning was settled after 52 s. The newcomers' wait is not explained.
 - At 8ef9ebf it failed in round 3, where a night and a lost quorum left 25 of 60 adults, all at 96 or 97%. **86 of 2,998 saved chunks had four copies,** and many more were off a holder. There was room for about 5.3 copies of the saved chunks,
-  but for 4.9 with those of [failed writes](bug-failed-writes-take-room.md). Five newcomers had room, and no quorum could promote them. The next round was settled after 43 s.
+  but for 4.9 with those of [failed writes](bugs/failed-writes-take-room.md). Five newcomers had room, and no quorum could promote them. The next round was settled after 43 s.
 
 **`nights` removed a healthy elder.** It had grown to 191 nodes on four cores that were fully busy, and 78 nodes took themselves for cut off. That elder fell eight seconds behind its section, was removed 64 s after the last fault, and was a newcomer nine seconds later.
-That is the [open bug of starved machines](bug-starved-machines-and-owners-limits.md). The run was not repeated on more cores. With the mended rule for full holders, its record has only this violation.
+That is the [open bug of starved machines](bugs/starved-machines-and-owners-limits.md). The run was not repeated on more cores. With the mended rule for full holders, its record has only this violation.
 
 **`notices` served a withdrawn chunk,** at 8f69dae, to three reads that began 20 to 24 s after the command. Gateways refused it. One-way cuts had covered up to 77 nodes for most of that time, and the record does not say which node answered.
-It fits both [an open bug](bug-nodes-serve-what-is-taken-down.md) and the way in which nodes then fetched the lists, which 71e6eaa changed. The two later runs did not have it, but they had only 13 withdrawals.
+It fits both [an open bug](bugs/nodes-serve-what-is-taken-down.md) and the way in which nodes then fetched the lists, which 71e6eaa changed. The two later runs did not have it, but they had only 13 withdrawals.
 
 **Withdrawals and purges now wait for every section's quorum.** At 153dc39, the four purges took 92 to 240 s among the faults, and the withdrawals 1 to 63 s.
 

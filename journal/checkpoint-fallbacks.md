@@ -5,7 +5,7 @@ section, which the second key countersigns if it doubts that section. So any num
 
 ## The problem
 
-These were three expected failures of [S20](bug-stolen-keys-and-many-sources.md).
+These were three expected failures of [S20](bugs/stolen-keys-and-many-sources.md).
 
 1. A repeated point from before a merge, beside a new one from after the next split, kept new parties out. It was caught only if the repeated section gave its history.
 2. For that check, every repeated point had to be within 512 entries. So a half that was lost just after a split ended all checkpoints after four days.

@@ -1,7 +1,7 @@
 # Forgetting history
 
 A node keeps its section's last 3,072 entries, and the proof since a daily checkpoint, but at least 512 steps of it.
-The checkpoint is signed by [two online keys](bug-stolen-keys-and-many-sources.md#a-second-signature), at first by one, so it moves only a party that no proof can bring to the present.
+The checkpoint is signed by [two online keys](bugs/stolen-keys-and-many-sources.md#a-second-signature), at first by one, so it moves only a party that no proof can bring to the present.
 A rival past by elders who retired before it is logged, and stops nothing.
 
 ## The problem
@@ -43,7 +43,7 @@ An idle section's empty entries now come at doubling gaps, from 10 to 80 minutes
 ## Limits
 
 - A map from a term whose quorum has since been stolen follows the thieves' proof, and no checkpoint moves it. That is outside the promises.
-- A new party whose stable contacts are all slow by over a second, or impersonated, takes its peers' word for the newest checkpoint. The founder may be one, so it [waits a second for the others](bug-retired-founder.md#a-new-party-that-hears-of-no-checkpoint).
+- A new party whose stable contacts are all slow by over a second, or impersonated, takes its peers' word for the newest checkpoint. The founder may be one, so it [waits a second for the others](bugs/retired-founder.md#a-new-party-that-hears-of-no-checkpoint).
 - Without a service, the founder's rival is an alarm for 4,096 generations, or until the root clears it.
 - A party that was up to date within the last day of its own running time takes no checkpoint. A machine's clock stands still while it is suspended,
   so one that has slept for over a month waits up to a day, unless its program is started again.

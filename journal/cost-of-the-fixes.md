@@ -39,19 +39,19 @@ The runs above are older than these fixes, and were not repeated. **None of thes
 
 | | the fix | what it costs | formats | figures |
 |---|---|---|---|---|
-| [L10](bug-old-disks-fork-the-history.md#cleared-by-deposed-elders) | A cleared copy is a copy again after a re-founding. | One more false alarm for such a node. A section of former copies waits for a dead elder, which is open. | one more value in the journal | none; the stall is simulated |
-| [L12](bug-refounding-drops-versions.md#nobody-was-told) | Nodes warn of versions that stay out. That brings none back. | A node that yields late asks five holders for log n records, for each name that has moved on. | | calculated |
-| [L17](bug-revoked-node-with-a-last-copy.md#the-fourth-attempt-vouchers-after-the-write) | Vouchers. | For each copy, 140 bytes to 1.2 KB of traffic, 70 bytes to 1 KB of journal that the capacity does not count, and 130 bytes to 1.2 KB of memory. A vote may wait behind a voucher's write. Revoking one of 14 nodes with 2,000 chunks took 60 requests and 144 KB. | two requests, and a table in the journal | calculated; the revocation is simulated |
-| [L24](bug-lying-spares-let-a-leaver-go.md#the-third-fix) | Only the next five holders count for a leaver. | Two holders that answer nothing keep a leaver with a withdrawn chunk for good, which is open under H6, and undoes a part of H24's fix. Such a chunk is sent at once to each holder that lacks it. | | none; the stall is simulated |
-| [W1](bug-refound-after-a-merge.md#no-order-is-forgotten) | A state keeps every re-founding, and takes over only those that are signed and reached. | About 75 bytes for each in a state, and a signature check for each at a merge. An order fits a message after 3,700 and not after 4,000, which is open. A side that withholds a merge's permit must be re-founded. | | calculated; the limit is from a test |
-| [W30](bug-false-fork-after-a-refounding.md) | `audit` ends the right sections at a re-founding. | Nothing. | | |
-| [S16](bug-retired-founder.md#a-new-party-that-hears-of-no-checkpoint) | A new party hears all of its ticket's nodes. | One second for a dead node in the ticket, and up to three for a liar. Without a checkpoint, one or two round trips and up to 230 KiB from each node, and the founder's key then stops writes that it used to lose. | | calculated |
-| [S20](bug-stolen-keys-and-many-sources.md#a-second-signature) | A second key countersigns each checkpoint. | A second process on a second machine. A checkpoint counts up to ten minutes later, and has room for about 2,700 sections, not 5,500. One captured or lost section can hold up all checkpoints, which is open. | the notice, and a new key in the steward's folder | calculated |
-| [H23](bug-fresh-ticket-is-never-asked.md#a-sleeper-that-is-long-cut-off) | A restarted node asks its ticket until it has heard a quorum. | About 15 pings and four more lookups after a restart. Without a quorum, one lookup a minute: 3,630 requests in an hour, against 3,430. | | calculated; the requests are simulated |
-| [H27](bug-dead-elder-outlasts-a-storm.md#the-attack) | Elders keep their counts of silence through a lost quorum. | An elder that fell silent before the quorum, and returns 2 s after it, was removed in 6 runs of 10. Before, that took 6 s. | | simulated |
-| [P28](bug-waiting-leaver-stands-in-for-nobody.md#the-second-fix) | A waiting leaver stands in for other leavers. | While fewer than five adults stay, up to three more copies of a new chunk: 503 fetches for 100 chunks, against 249. | | simulated, one run |
-| [P35](bug-liars-keep-a-chunk-from-its-holders.md) | An extra copy is handed over although three holders claim it. | Where two holders lack a chunk, each node with an extra copy sends it up to four times in the first hour, and in the end once a day. | | the hour is simulated, the rest calculated |
-| [P37](bug-audit-pages-too-long.md#the-third-fix) | `audit` takes no silence for a dropped entry. | It fails at a gap while over a third of the members are silent, and without a link while five adults of a section are. Open gaps cost each audit a request to every member, and 83 s for each 32 if one is silent. It takes about eight minutes to fail if 30 members are all silent. | a file of gaps beside the bookmark | calculated |
-| [P39](bug-liars-keep-a-newcomer-waiting.md) | Nothing waits for sources that keep denying their claims. | A newcomer may ask for its promotion before it has a real chunk, if all sources of that have just denied 32 others. | | calculated; six simulated runs did not show it |
+| [L10](bugs/old-disks-fork-the-history.md#cleared-by-deposed-elders) | A cleared copy is a copy again after a re-founding. | One more false alarm for such a node. A section of former copies waits for a dead elder, which is open. | one more value in the journal | none; the stall is simulated |
+| [L12](bugs/refounding-drops-versions.md#nobody-was-told) | Nodes warn of versions that stay out. That brings none back. | A node that yields late asks five holders for log n records, for each name that has moved on. | | calculated |
+| [L17](bugs/revoked-node-with-a-last-copy.md#the-fourth-attempt-vouchers-after-the-write) | Vouchers. | For each copy, 140 bytes to 1.2 KB of traffic, 70 bytes to 1 KB of journal that the capacity does not count, and 130 bytes to 1.2 KB of memory. A vote may wait behind a voucher's write. Revoking one of 14 nodes with 2,000 chunks took 60 requests and 144 KB. | two requests, and a table in the journal | calculated; the revocation is simulated |
+| [L24](bugs/lying-spares-let-a-leaver-go.md#the-third-fix) | Only the next five holders count for a leaver. | Two holders that answer nothing keep a leaver with a withdrawn chunk for good, which is open under H6, and undoes a part of H24's fix. Such a chunk is sent at once to each holder that lacks it. | | none; the stall is simulated |
+| [W1](bugs/refound-after-a-merge.md#no-order-is-forgotten) | A state keeps every re-founding, and takes over only those that are signed and reached. | About 75 bytes for each in a state, and a signature check for each at a merge. An order fits a message after 3,700 and not after 4,000, which is open. A side that withholds a merge's permit must be re-founded. | | calculated; the limit is from a test |
+| [W30](bugs/false-fork-after-a-refounding.md) | `audit` ends the right sections at a re-founding. | Nothing. | | |
+| [S16](bugs/retired-founder.md#a-new-party-that-hears-of-no-checkpoint) | A new party hears all of its ticket's nodes. | One second for a dead node in the ticket, and up to three for a liar. Without a checkpoint, one or two round trips and up to 230 KiB from each node, and the founder's key then stops writes that it used to lose. | | calculated |
+| [S20](bugs/stolen-keys-and-many-sources.md#a-second-signature) | A second key countersigns each checkpoint. | A second process on a second machine. A checkpoint counts up to ten minutes later, and has room for about 2,700 sections, not 5,500. One captured or lost section can hold up all checkpoints, which is open. | the notice, and a new key in the steward's folder | calculated |
+| [H23](bugs/fresh-ticket-is-never-asked.md#a-sleeper-that-is-long-cut-off) | A restarted node asks its ticket until it has heard a quorum. | About 15 pings and four more lookups after a restart. Without a quorum, one lookup a minute: 3,630 requests in an hour, against 3,430. | | calculated; the requests are simulated |
+| [H27](bugs/dead-elder-outlasts-a-storm.md#the-attack) | Elders keep their counts of silence through a lost quorum. | An elder that fell silent before the quorum, and returns 2 s after it, was removed in 6 runs of 10. Before, that took 6 s. | | simulated |
+| [P28](bugs/waiting-leaver-stands-in-for-nobody.md#the-second-fix) | A waiting leaver stands in for other leavers. | While fewer than five adults stay, up to three more copies of a new chunk: 503 fetches for 100 chunks, against 249. | | simulated, one run |
+| [P35](bugs/liars-keep-a-chunk-from-its-holders.md) | An extra copy is handed over although three holders claim it. | Where two holders lack a chunk, each node with an extra copy sends it up to four times in the first hour, and in the end once a day. | | the hour is simulated, the rest calculated |
+| [P37](bugs/audit-pages-too-long.md#the-third-fix) | `audit` takes no silence for a dropped entry. | It fails at a gap while over a third of the members are silent, and without a link while five adults of a section are. Open gaps cost each audit a request to every member, and 83 s for each 32 if one is silent. It takes about eight minutes to fail if 30 members are all silent. | a file of gaps beside the bookmark | calculated |
+| [P39](bugs/liars-keep-a-newcomer-waiting.md) | Nothing waits for sources that keep denying their claims. | A newcomer may ask for its promotion before it has a real chunk, if all sources of that have just denied 32 others. | | calculated; six simulated runs did not show it |
 
-Three fixes were undone, and cost nothing: [two for P36](bug-lone-elder-repeats-itself.md#two-fixes-that-failed), and [one for L10](bug-old-disks-fork-the-history.md#a-fix-that-failed-forgotten-rounds).
+Three fixes were undone, and cost nothing: [two for P36](bugs/lone-elder-repeats-itself.md#two-fixes-that-failed), and [one for L10](bugs/old-disks-fork-the-history.md#a-fix-that-failed-forgotten-rounds).

@@ -40,7 +40,7 @@ restarts and new capacities. No run lost a chunk or demoted anyone. One missed p
 - **A member can add 160 entries by shrinking**, and again after each admission. A wait would also hold up honest disks that fill quickly, and get them demoted.
 - **An adult may take the least radius and keep its seat**, as an honest small disk does. Elders check no coverage. It cannot make a section tight or stop a split
   unless too few honest adults cover some address anyway. Once any address is tight, though, every holder in the section may say "full".
-- **Three lying holders can keep an extra copy from being handed over** by a node that stays ([since fixed](bug-liars-keep-a-chunk-from-its-holders.md)). The copy is kept.
+- **Three lying holders can keep an extra copy from being handed over** by a node that stays ([since fixed](bugs/liars-keep-a-chunk-from-its-holders.md)). The copy is kept.
 - A newcomer with the least radius keeps asking for it after a merge, when it is too small (by reading).
 
 ## Tried, and sound

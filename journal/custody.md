@@ -3,7 +3,7 @@
 Each chunk has four spares, a node keeps every copy that fits, and a lost spare is refilled at once. A newcomer is promoted only when it has
 its spares too. With that, promise 5 holds in over 99% of the cases in which 2% of 25,000 nodes drop at once, and in 76 to 84% after 5%.
 
-**The default is now six spares:** see [large drops](bug-large-drops.md). The rules are in [docs/custody.md](../docs/custody.md). [placement.md](placement.md) has what 0.2.0 did.
+**The default is now six spares:** see [large drops](bugs/large-drops.md). The rules are in [docs/custody.md](../docs/custody.md). [placement.md](placement.md) has what 0.2.0 did.
 
 ## What was measured
 
@@ -146,6 +146,6 @@ is from before. With the fix, three spares have 71% (67–75) after 5% under Ret
 ## Where the three minutes ended in 0.3.0
 
 - **Three minutes depend on the links and the spares.** With 25,000 nodes, 60 TB, home links and the default of 6 spares, they hold
-  in every section after over 99.9% of the random drops of 2% of the nodes. After 5% that is about 98.8%, and nearly all the misses are a lost quorum ([large drops](bug-large-drops.md)).
+  in every section after over 99.9% of the random drops of 2% of the nodes. After 5% that is about 98.8%, and nearly all the misses are a lost quorum ([large drops](bugs/large-drops.md)).
   With 4 spares it is over 99% after 2%, and 84 to 96% after 5%. With 3 spares it is about 90 to 98% after 2%, and with 2 spares 24 to 71% ([custody](custody.md)). That is the real custody code in a simulation
   with no readers, after four days in which to collect extra copies. The checker's nodes hold megabytes, so it tests the rules and not that limit.

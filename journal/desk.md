@@ -40,7 +40,7 @@ it could have taken outright. The halves need no cipher, so whoever reads a node
 | Claim a dead disk, again and again | The desk cannot revoke, so a reissue may be a second seat. It is refused while the old node is a member, given once, and a replacement is replaced only after 30 days. |
 | Have a victim's invite "replaced" to evict it | The old invite is not revoked. Its key has died with the disk. |
 | A node loses its journal, fetches its key again, and votes twice | The folder's proof of being the first goes when the journal is made. |
-| A file of stock is copied in twice | An invite that has been handed out, or is a member's, is skipped. A desk [sets its stock aside](bug-restored-desk-gives-a-key-twice.md) in a copy of its folder. |
+| A file of stock is copied in twice | An invite that has been handed out, or is a member's, is skipped. A desk [sets its stock aside](bugs/restored-desk-gives-a-key-twice.md) in a copy of its folder. |
 | A thief stays on the desk, or a visitor comes daily, through many stocks | Not stopped. The quota bounds one stock, and the seats add up. |
 
 ## The quota

@@ -265,7 +265,7 @@ So 25,000 with the same slack need about 640 cores, and 330 core-hours. Two earl
 - **Cutting off a fifth of the nodes can starve crowded machines,** and healthy nodes are then removed: 74 of 9,900, with 2.4% of a core each on average, and nearly all on the slowest machine ([fleets](fleets.md#9900-on-34-machines)).
   Among 25,000 with 2.7% each, none was ([the run](full-size.md)).
   Nodes are cheaper since, but of 75 that had under half of the time that they wanted, 18 to 39 were still removed ([churn-cost](churn-cost.md#starved-nodes)).
-  In a model it takes under 1.7% of a core. A section that restarts at once on under 1% is slow to calm down ([starved](starved.md), [the bug](bug-starved-machines-and-owners-limits.md)).
+  In a model it takes under 1.7% of a core. A section that restarts at once on under 1% is slow to calm down ([starved](starved.md), [the bug](bugs/starved-machines-and-owners-limits.md)).
 - **Among 25,000 processes, 1% of the reads and writes of new and sleeping clients took 4 s,** against 1 s for busy ones ([the run](full-size.md)). [The mend](bursts-of-lookups.md) has run only in the simulator.
   Some waits among 9,900 are not traced, and did not come back: 23 s for 1% of the fill's writes, and 22 to 42 s for three of 30 clients to fetch the history after a cut.
 - **Reads under faults miss their aims.** At `f7e2546`, on three fleets of 60 machines, p99 was 338 to 429 ms in a storm, against 320, and 326 to 828 on mixed homes, against 460.

@@ -1,7 +1,7 @@
 # Telling a rival from an old entry
 
 Each section's state names the 32 entries before it. So a reader who meets two rival histories within that distance raises the alarm,
-whichever is the longer. Rivals that lie further apart show by [a list in each step](bug-unnoticed-fork-and-false-absorb.md#the-fork), which came later.
+whichever is the longer. Rivals that lie further apart show by [a list in each step](bugs/unnoticed-fork-and-false-absorb.md#the-fork), which came later.
 
 ## The problem
 

@@ -74,7 +74,7 @@ Those are within the same aims, the cut's only just. Their median is two round t
 ### What went badly
 
 - **Two sections had no quorum, for 49 and 43 s,** until the cut ended. Their writes waited, and their reads went on. Each had six of its 19 elders in that zone, which is
-  as many as a zone could then have ([now five](bug-zone-and-one-more.md)) and as many as a section can spare. Both removed those six within 10 s, but the churn killed a seventh before the handover, 11 and 17 s into the cut.
+  as many as a zone could then have ([now five](bugs/zone-and-one-more.md)) and as many as a section can spare. Both removed those six within 10 s, but the churn killed a seventh before the handover, 11 and 17 s into the cut.
   [The journal](fleets.md#the-third-try-25000) has the trace.
 - **A client without a fresh map is slow.** The sleeping and new clients, which make half of the writes in bursts, had a p99 of 4.0 s for a write and 4.3 s for a read
   before the cut. The busy ones had 1.1 and 0.9 s. That network had no checkpoint, and a new client's lookups waited for each other. They now [run side by side](bursts-of-lookups.md): among 25,000 simulated nodes, 320 reads of new clients had a p99 of 1.1 s.
@@ -182,7 +182,7 @@ was lost. Reads had the same p99 of 80 ms, but p99.9 in the storm was **160 ms**
 ## What a volunteer sends in a month
 
 At 4% churn: each hour 2% of the nodes leave for good, and 2% join with empty disks. This is worked out from the simulator's run of 0.2.0.
-Now that nodes keep their copies, and a chunk has eleven of them, the first row is about 510 GB, and 30 if volunteers come back with their disks ([large drops](bug-large-drops.md)).
+Now that nodes keep their copies, and a chunk has eleven of them, the first row is about 510 GB, and 30 if volunteers come back with their disks ([large drops](bugs/large-drops.md)).
 
 | | GB sent in 30 days | from |
 |---|---|---|

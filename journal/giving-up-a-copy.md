@@ -17,7 +17,7 @@ makes one a second.
 | Count proofs since the last entry that changed a member. | A node cannot know that entry for another section. Each member's record has its own last change, and only the two nodes' records decide who is ahead. So the rule uses those. |
 | Count a proof from a later generation at once. | The asker may have become a holder there. The poll waits up to 10 s for the node to catch up. |
 | A leaver goes on any 8 of 11 keepers, or on all but two. | **Rejected.** Two honest holders lack the chunk and are slow, and the other keepers lie. The chunk is lost with three holders failed, against promise 2. |
-| A leaver asks all eleven for proofs. | **Rejected, unbuilt.** Only five can count, and proofs are what limits [many leavers on slow links](bug-leavers-starve-their-proofs.md). It asks four, and the fifth too if one of them was late or failed last time. |
+| A leaver asks all eleven for proofs. | **Rejected, unbuilt.** Only five can count, and proofs are what limits [many leavers on slow links](bugs/leavers-starve-their-proofs.md). It asks four, and the fifth too if one of them was late or failed last time. |
 | Pass over a holder that signs a receipt and sends no proof. | Safe at once: it has the chunk or it lies. That replaces the inquiries. For a chunk that can be proved it starts after three minutes, as a receipt costs a read of the whole chunk. |
 | Trim a radius by the same rule. | It does not fit. A trim gives up no copy, and four claims cost no message. |
 
@@ -44,7 +44,7 @@ Someone who had not written the rule then tried to break it. The tests are under
 |---|---|---|
 | Three missed challenges cost an honest holder its place in a leaver's line. By reading, 0.3.0 does that too. | With five swamped holders, leavers went on the proofs of spares alone. Four liars there would have lost the chunk. | A failing holder is passed over only if it claims the chunk, has sent wrong bytes, or refuses to list its chunks. Otherwise the leaver waits for it, or for the elders to demote it. A first fix forgot the refusers, and two of them kept a leaver in `sim sweep --seed 576`. |
 | A true proof with a false generation did not count, but spared the fifth holder the question. | One liar kept a leaver for as long as the test ran. | Such a prover has the chunk or lies, and is passed over. With 300 chunks, leaving takes 1.5 s beside one liar, and up to 32 s beside three. |
-| The [quota](bug-room-for-repair.md) counted a saved chunk for good once its claimants had left. | 600 honest writes took 38 s and not 6. At a slow pace they still heard "busy" 626 times. | A chunk counts for three minutes, and at that pace none hears it. |
+| The [quota](bugs/room-for-repair.md) counted a saved chunk for good once its claimants had left. | 600 honest writes took 38 s and not 6. At a slow pace they still heard "busy" 626 times. | A chunk counts for three minutes, and at that pace none hears it. |
 
 What held:
 
@@ -55,8 +55,8 @@ What held:
 
 ## What stays open
 
-- [H6](bug-liars-keep-a-leaver.md): two holders that give neither proof nor receipt, and take no chunk, keep a leaver, even if they fail their challenges. They look exactly like honest slow ones, so any rule that lets it go can break promise 2.
-- [H25](bug-leavers-wait-for-a-siblings-room.md): the leaver is right to wait, as no reader looks in the sibling. The cure is a merge for lack of room, which is a rule for entries. Liars could force such merges, and the section would split again at once.
+- [H6](bugs/liars-keep-a-leaver.md): two holders that give neither proof nor receipt, and take no chunk, keep a leaver, even if they fail their challenges. They look exactly like honest slow ones, so any rule that lets it go can break promise 2.
+- [H25](bugs/leavers-wait-for-a-siblings-room.md): the leaver is right to wait, as no reader looks in the sibling. The cure is a merge for lack of room, which is a rule for entries. Liars could force such merges, and the section would split again at once.
 - A copy cannot go while under five adults ahead of its node prove it. With two spares or fewer, three liars can bring that about for a while.
 
 ## The details, as of 0.4.0

@@ -118,6 +118,6 @@ whose chunks may be lost, and saving again is what an archivist does about a los
 reads every file, and skips a chunk only if it was saved then *and* four holders still claim it. What that gives up: a holder
 claims a damaged copy until it is read or scrubbed. Hence `--recheck`, and folders under 1,000 entries always get receipts.
 At first holders answered from memory, and a second `put` said "Saved" for files that had been deleted under running nodes. They
-now look at each file and its length. That was not enough, and [the shortcut is gone](bug-saved-without-receipts.md).
+now look at each file and its length. That was not enough, and [the shortcut is gone](bugs/saved-without-receipts.md).
 
 That trial also found [a starved endpoint](bugs.md#on-real-processes), by `put` growing to 1.1 GB.

@@ -3,7 +3,7 @@
 No run read a wrong byte, lost a saved chunk or forked a history. The check found a crash, which is fixed, and showed that a crowd on slow links breaks promise 5, which is open.
 It covered 30 of the outside check's 92 scenarios, as there was no time for the others.
 
-The code was closed at d3daf5bb. [The fix of that crash](bug-late-confirmation-aborts-a-node.md) followed in 2ca1607d. **The fixes after db94ed24 are not covered by this check,** but only by [their own](#after-the-check).
+The code was closed at d3daf5bb. [The fix of that crash](bugs/late-confirmation-aborts-a-node.md) followed in 2ca1607d. **The fixes after db94ed24 are not covered by this check,** but only by [their own](#after-the-check).
 
 ## The scripts of 0.4.0's bugs
 
@@ -55,17 +55,17 @@ Those on 2ca1607d had cores to spare.
 
 - **D3 in `default-storm`** was the crash. The run at the same seed on the fix had none.
 - **B7 and D1 in `joiners`** are [below](#a-crowd-on-slow-links).
-- **D40** is the open bug of [late answers](bug-judge-excused-late-answers.md). It is not only of starved machines: with half-idle cores, 14 of 1,589 uploads in `default-storm` were late, and in `liars` 2 of 1,285 uploads and 2 of 8,786 reads.
+- **D40** is the open bug of [late answers](bugs/judge-excused-late-answers.md). It is not only of starved machines: with half-idle cores, 14 of 1,589 uploads in `default-storm` were late, and in `liars` 2 of 1,285 uploads and 2 of 8,786 reads.
 - **E19** was one `put` in each of two runs. Each had waited, and then rightly refused a rival's change. The judge took its earlier "try again later" for its last word. We think that a fault of the judge, and have not changed it.
 - **D142 in `s3`** was one multipart upload that got `ServiceUnavailable` after 60 s, with the status 500. By inference that is how boto3 reports an error in the body of a 200. **D1** there was five nodes that were no adults after 199 s, which we did not trace.
 - **`upkeep`** first broke off, as its purge after `--lift` now needs `withdraw --again`. The scenario has got that step.
-- **`drops`** passed at both seeds. [P29](bug-drops.md) stays open, as a bad draw of the dead still misses.
+- **`drops`** passed at both seeds. [P29](bugs/drops.md) stays open, as a bad draw of the dead still misses.
 
 ### A crowd on slow links
 
-This has [since been traced](bug-crowds.md), and the suspicion below was wrong.
+This has [since been traced](bugs/crowds.md), and the suspicion below was wrong.
 
-`joiners` ran at seed 70002 on four commits, once each. A seed does not fix the keys, so this does not prove a trend. We suspected the changes to slow uplinks after 73618f67, but [the runs differed in their draws](bug-crowds.md).
+`joiners` ran at seed 70002 on four commits, once each. A seed does not fix the keys, so this does not prove a trend. We suspected the changes to slow uplinks after 73618f67, but [the runs differed in their draws](bugs/crowds.md).
 
 | commit | repair of 1,200 chunks | newcomers left of 50, after 187 s |
 |---|---|---|
@@ -83,7 +83,7 @@ An earlier tester's storm on the default settings mixes every kind of request. T
 | 70101 | 53 | 127 | 4,349 | 569 | **D158:** one of 83 `get`s failed at once |
 | 70102 | 24 | 64 | 4,109 | 523 | **D40:** one of 400 writes got its 503 after 65 s |
 
-That `get` said that no node had a chunk which five had acknowledged 22 s before. Some nodes were cut off from each other, and none of the five had been killed. Every later read of it succeeded. It has since been [traced and fixed](bug-get-gives-up-in-an-outage.md).
+That `get` said that no node had a chunk which five had acknowledged 22 s before. Some nodes were cut off from each other, and none of the five had been killed. Every later read of it succeeded. It has since been [traced and fixed](bugs/get-gives-up-in-an-outage.md).
 
 The storm on the default settings that `.ci/run` now has passed there, and in two of three trials on three crowded cores. In the third, 67 of 128 nodes were not yet admitted after 177 s, which is H12.
 
@@ -125,7 +125,7 @@ Three more independent tests ran on db94ed24, and found 18 bugs. None lost data 
 - **The clients.** About 1,700 random commands and S3 calls matched a model, and 1,600 racing edits lost nothing.
 - **The operator's tools.** The upgrades from 0.3.0 and 0.4.0 held, without steps 2, 6, 11, 12 and the service. The fix of the crash held through about 69,000 dials under faults. That is weak evidence, as the same faults aborted 0.4.0 only once.
 
-Tests of the fixes found that seven of them had new faults. Two fixes were undone, as [one leaked](bug-deny-line-with-a-remark.md) and [one lost data](bug-adopt-lists-an-unfinished-upload.md). A third was undone as it did not work.
+Tests of the fixes found that seven of them had new faults. Two fixes were undone, as [one leaked](bugs/deny-line-with-a-remark.md) and [one lost data](bugs/adopt-lists-an-unfinished-upload.md). A third was undone as it did not work.
 
 These leads were not followed:
 

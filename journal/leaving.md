@@ -3,7 +3,7 @@
 A node that asks to leave stays a member until four who stay have proved that they have each of its chunks. If too few stay, its section
 merges first. The price is that it never goes while the others have no room.
 
-**Overtaken.** Heirs and vacancies were removed after 0.2.0. The rule as it is now is in [docs/custody.md](../docs/custody.md), and [its last change](bug-leavers-in-a-cycle.md) made it one for all copies.
+**Overtaken.** Heirs and vacancies were removed after 0.2.0. The rule as it is now is in [docs/custody.md](../docs/custody.md), and [its last change](bugs/leavers-in-a-cycle.md) made it one for all copies.
 
 **The problem.** A leaver waited until four neighbours that stay *claimed* each chunk in its share, or as many as there were,
 and for ten minutes at most. When a whole side left, there were none, so nobody waited. The same held for a leaver whose

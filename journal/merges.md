@@ -37,4 +37,4 @@ Taking it back would need the other side's consent, which is the rollback that w
 ## A false absorb
 
 A proof used to have an absorb's header and not the seal. So a quorum of lying elders in a 0-child could claim to have absorbed their sibling. The seal alone would not cure that, as the liars can
-invent its signers. A proof now has the sibling's steps up to the seal too ([the fix](bug-unnoticed-fork-and-false-absorb.md#the-false-absorb)).
+invent its signers. A proof now has the sibling's steps up to the seal too ([the fix](bugs/unnoticed-fork-and-false-absorb.md#the-false-absorb)).

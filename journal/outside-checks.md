@@ -1,7 +1,7 @@
 # The outside check: earlier runs
 
 These are the verdicts of [the outside check](../testing/promises) before [that of the release 0.4.0](release-check.md).
-The newest check comes first. The ids of bugs, such as L10, are those in the heads of the [journal](.)'s `bug-*.md` files.
+The newest check comes first. The ids of bugs, such as L10, are those in the heads of the files in [bugs](bugs).
 
 ## The check of 0.4.0, on a66afece
 
@@ -214,7 +214,7 @@ No read gave a wrong byte, no saved chunk was lost, and no honest process crashe
 
 **61 of the 73 scenarios ran,** each once, and 57 passed. There was no time for these: `movers` `detours` `crowded` `greedy` `starved` `mishaps` `no-room` `edits` `small-disks` `splits` `wild` `hoods`.
 Nor for second seeds: `liars` 1, `slow-wild` 303, `notices` 1101 and `drained` 1101. `doctor.py` was not run, and the judge has not changed since the twelfth check.
-Two small changes to `audit` came after this check. With each, `slow-audit` 1301 and `audit` 1 ran again and passed, on 24ea2aa and 1ab0e90, at loads of 10 to 59 ([journal](bug-audit-pages-too-long.md#the-sixth-attack)).
+Two small changes to `audit` came after this check. With each, `slow-audit` 1301 and `audit` 1 ran again and passed, on 24ea2aa and 1ab0e90, at loads of 10 to 59 ([journal](bugs/audit-pages-too-long.md#the-sixth-attack)).
 
 "Held here, broken by" names an [open bug](../docs/known-issues.md) that breaks the promise in a way which these runs did not meet. Those bugs were matched to the promises by their descriptions, and this check did not run their tests.
 
@@ -268,13 +268,13 @@ These are release builds. Up to `drops`, four ran at a time on eight cores, whil
 | came-back | 702 | c6f02ea | 20 | 131 | 40 | 119 | 122 | 35 | 37%, 55% | passed |
 
 - (a) `worst-drops`: after seven neighbours had gone, 533 chunks had the same four sources, of which one was an elder. Their uplinks carry about 440 chunks in three minutes. **Only 48 were mended in 181 s, and 94 in 261 s,** which is a seventh of what the links carry.
-  That is [P29](bug-repair-stalls-on-slow-uplinks.md), but slower than its "three times", and more chunks were late than in the tenth check: 485, against 314 and 401. The keys differ from run to run, so one run neither shows nor excludes that a later fix has made it worse.
+  That is [P29](bugs/repair-stalls-on-slow-uplinks.md), but slower than its "three times", and more chunks were late than in the tenth check: 485, against 314 and 401. The keys differ from run to run, so one run neither shows nor excludes that a later fix has made it worse.
   The traffic was not traced. After seven elders had gone too, 374 were still short. All had five copies soon after the limits were lifted.
 - (b) `drops`: the drop of 5% left no chunk short. After 30 more had gone within a minute, 454 chunks had the same four sources, none an elder. 223 chunks were short after 181 s, and 108 after 261 s.
-  The links carry about 440 in three minutes, so that is [P9](bug-large-drops.md), and as only half of that was mended, P29 too. It failed in the same way on 16b4a0b, and had passed in its last four runs.
-- (c) `limits`: a node with a limit of 100 KB/s received 2.73 MB in 20 s. That is 137%, where the judge allows 131%. Up to 41 chunks were acknowledged in a second, as in the twelfth check. That is the open part of [P33](bug-abandoned-uploads-pass-the-limit.md).
+  The links carry about 440 in three minutes, so that is [P9](bugs/large-drops.md), and as only half of that was mended, P29 too. It failed in the same way on 16b4a0b, and had passed in its last four runs.
+- (c) `limits`: a node with a limit of 100 KB/s received 2.73 MB in 20 s. That is 137%, where the judge allows 131%. Up to 41 chunks were acknowledged in a second, as in the twelfth check. That is the open part of [P33](bugs/abandoned-uploads-pass-the-limit.md).
 - (d) `slow-wild` waits for as long as leavers keep going, and the check's time ran out. Of 83 leavers on uplinks of 30 to 200 KB/s, 13 had not gone 1,059 s after the last fault. No chunk was short at the end, but the limits were never lifted, and nothing was read back.
-  All nodes that stay were adults after 46 s, so this is not what [P38](bug-newcomers-hold-each-other-up.md) describes, and no expected failure shows just this. The cause was not traced. The slow links and the small disks are the likely ones.
+  All nodes that stay were adults after 46 s, so this is not what [P38](bugs/newcomers-hold-each-other-up.md) describes, and no expected failure shows just this. The cause was not traced. The slow links and the small disks are the likely ones.
   The cut record, with the entries from the nodes' logs added by hand, breaks only the rule that a leaver gets to go. Without those entries the judge goes by stale holders, and wrongly names B1 too.
 - `slow-audit` passed. Of its 18 audits on bad links, two passed and eight failed. The other eight were killed after 200 s, so what they would have said is not known.
 
@@ -282,7 +282,7 @@ These are release builds. Up to `drops`, four ran at a time on eight cores, whil
 
 That is the commit "promises: record the eleventh check". It is ff4875c with the fixes to `audit` (P37), countersigned checkpoints (S20), leaving and handing over (L24, P35, P28), vouchers (L17),
 restored elders and re-foundings (L10, W1), liveness (H27), H23 and P36.
-P36's fix has [since been undone](bug-lone-elder-repeats-itself.md#two-fixes-that-failed), and attacks led to further changes for P37, W30, S16, L12, L17, W1 and H27, which these runs did not have.
+P36's fix has [since been undone](bugs/lone-elder-repeats-itself.md#two-fixes-that-failed), and attacks led to further changes for P37, W30, S16, L12, L17, W1 and H27, which these runs did not have.
 
 **Broken: D28, by the limit on downloads (a).** That is the open part of P33. Nothing else broke: no read gave a wrong byte, no saved chunk was lost, and no process crashed. The only forks were the three that are made on purpose.
 `slow-audit` 1301, which failed on ff4875c, passes (b). So does `clocks` 303, but a seed does not fix the keys, so one pass does not show that its failure is gone.
@@ -318,7 +318,7 @@ These are release builds, four runs at a time on eight cores, which were often a
 | far-fork | 1401 | 0cb6b74 | 10 | 122 | 29 | 190 | 0 | 32 | 13%, 24% | passed |
 | two-owners | 1401 | 0cb6b74 | 20 | 114 | 29 | 3 | 0 | 32 | 13%, 24% | passed |
 
-- (a) `limits`: a node with a limit of 100 KB/s received 2.79 MB in 20 s. That is 139%, where the judge allows 131%, and as much as before [P33](bug-abandoned-uploads-pass-the-limit.md)'s fix. The pacer has not changed since ff4875c.
+- (a) `limits`: a node with a limit of 100 KB/s received 2.79 MB in 20 s. That is 139%, where the judge allows 131%, and as much as before [P33](bugs/abandoned-uploads-pass-the-limit.md)'s fix. The pacer has not changed since ff4875c.
   In those 20 s, 148 chunks were acknowledged, up to 41 in a second, and that node had one of them by then. Each upload to it that is given up brings a window of 12.5 KB, which makes up to 92% of the limit,
   and the pacer makes up for at most 32 windows of a burst. That is the likely cause, by the record and by reading. The packets were not traced.
 - (b) Of 18 audits on bad links, three passed, each with all 168 entries replayed. Seven failed, and after those and the other eight the next audit replayed all 168.
@@ -486,18 +486,18 @@ Those bugs were matched to the promises by their descriptions. So were the tests
 | D85 | not checked from outside, but for one case in `old-disk` | `a_node_with_an_old_disk_gives_a_stranger_no_map_and_no_record`. |
 | D92 | not checked from outside | `a_fork_raises_the_alarm_however_far_apart_its_branches_are`, `a_captured_section_cannot_absorb`. |
 | D93 | not checked from outside | `false_alarms_cost_no_quorum_for_good`. |
-| D95, D114 | not checked from outside | `put_does_not_go_by_old_takedowns`, and [W20](bug-old-lists-of-takedowns.md)'s other tests. |
+| D95, D114 | not checked from outside | `put_does_not_go_by_old_takedowns`, and [W20](bugs/old-lists-of-takedowns.md)'s other tests. |
 | D99 | not checked from outside | `a_replaced_key_cannot_give_a_kept_grant_another_name`. |
 | D100 | not checked from outside | `a_merged_section_stops_after_a_side_is_wrongly_re_founded`, `the_founders_key_alone_stops_no_writes_once_the_root_has_retired_it`. W1 and S16 are open beside it. |
 | D103 | not checked from outside | `strangers_alone_never_make_a_node_step_aside`. |
-| D104 | not checked from outside | [H6](bug-liars-keep-a-leaver.md)'s tests. |
+| D104 | not checked from outside | [H6](bugs/liars-keep-a-leaver.md)'s tests. |
 | D105 | not checked from outside | `late_messages_do_not_cost_each_entry_a_minute_of_failed_rounds`. H12 is open for starved machines. |
 | D107 | not checked from outside | `a_holder_that_claims_nothing_is_stood_in_for`, `four_neighbours_that_invent_chunks_do_not_shrink_a_newcomer_with_room`. |
 | D108 | not checked from outside | `a_revoked_node_hands_over_a_last_copy_under_a_revoked_grant_that_its_holders_miss`. |
 | D109 | not checked from outside | `a_publisher_that_writes_to_single_holders_cannot_take_the_room_for_repair`, `a_write_is_refused_for_full_disks_only_if_they_stay_full`. |
 | D110 | not checked from outside | `no_excuse_lets_two_holders_that_pass_inquiries_block_a_patient_write`. S14 is open for other writes. |
 | D112 | not checked from outside | `a_section_survives_the_loss_of_its_largest_zone_and_one_more_elder`. P13 is open. |
-| D113 | not checked from outside | The simulation in [P9](bug-large-drops.md). |
+| D113 | not checked from outside | The simulation in [P9](bugs/large-drops.md). |
 
 These are release builds, with two runs at a time on six cores, and at the end one more on four others. `doctor.py` caught 135 of 135.
 24 runs, 87 minutes in all: 2,830 faults, 25,384 writes and 77,199 reads.
@@ -587,16 +587,16 @@ Before those came 2eb75a7, and 3be72ec, which has the first form of the last fix
 | forgotten | 1102 | 3be72ec | 20 | 267 | 167 | 123 | 126 | 49 | 13%, 36% | passed |
 | refound | 1102 | 3be72ec | 45 | 134 | 57 | 862 | 4163 | 50 | 20%, 35% | passed |
 
-- (a) [P29](bug-repair-stalls-on-slow-uplinks.md). On 683cf66, 314 chunks lacked a holder 182 s after seven neighbours had gone, and 191 after 261 s. On 2eb75a7 it was 401 and 297, and 248 after the elders had gone too.
+- (a) [P29](bugs/repair-stalls-on-slow-uplinks.md). On 683cf66, 314 chunks lacked a holder 182 s after seven neighbours had gone, and 191 after 261 s. On 2eb75a7 it was 401 and 297, and 248 after the elders had gone too.
   All could be read at the end. Both are worse than the ninth check's 141 and 87. The keys differ from run to run, and why it was worse was not traced.
-- (b) **New: [P38](bug-newcomers-hold-each-other-up.md).** On uplinks of 30 to 200 KB/s, 68 leavers waited, and none went for 410 s. 24 nodes that stay were no adults 320 s after the last fault, and five of them had been demoted.
+- (b) **New: [P38](bugs/newcomers-hold-each-other-up.md).** On uplinks of 30 to 200 KB/s, 68 leavers waited, and none went for 410 s. 24 nodes that stay were no adults 320 s after the last fault, and five of them had been demoted.
   All leavers had gone about a minute after the limits were lifted. Nothing was lost. The same seed has now failed three times, each time in another way.
-- (c) **New, and fixed: [P37](bug-audit-pages-too-long.md).** An audit said that no member gives an entry, while six elders on slow uplinks had it. That breaks D55. The judge's rule names B4 too, but there was no fork, and the next audit passed.
+- (c) **New, and fixed: [P37](bugs/audit-pages-too-long.md).** An audit said that no member gives an entry, while six elders on slow uplinks had it. That breaks D55. The judge's rule names B4 too, but there was no fork, and the next audit passed.
   On 683cf66 no audit of the same seed found such a fault.
 - (d) The same message, but here it was true: all nine nodes that had the entry were cut off from 150 s to 208 s, and the audit ended at 205 s. D54 demands a failure then, so this is not counted as a bug.
   The judge's rule makes no exception for a cut, and has not been changed. So it can fail such a run again.
-- (e) [P31](bug-no-elder-in-reach.md), as in the ninth check. It passes on 3be72ec and 683cf66.
-- (f) The download was 120% of its limit on 2eb75a7, 110% on 3be72ec and 118% on 683cf66, where the judge allows 131%. As it passed without the fix too, these runs do not show that [P33](bug-abandoned-uploads-pass-the-limit.md)'s fix works.
+- (e) [P31](bugs/no-elder-in-reach.md), as in the ninth check. It passes on 3be72ec and 683cf66.
+- (f) The download was 120% of its limit on 2eb75a7, 110% on 3be72ec and 118% on 683cf66, where the judge allows 131%. As it passed without the fix too, these runs do not show that [P33](bugs/abandoned-uploads-pass-the-limit.md)'s fix works.
 - (g) The harness's fault, before any fault: the keys made more than two sections. The set-up is [mended](changed-tests.md), and the same seed passes on 2b60f8b.
 - (h) With the recorder [mended](changed-tests.md) for the ninth check's race. Of six nodes that were asked to leave straight after their start, five met that race before, and none after.
 
@@ -644,18 +644,18 @@ Those bugs were matched to the promises by their descriptions. So were the tests
 | D85 | not checked from outside, but for one case in `old-disk` | `a_node_with_an_old_disk_gives_a_stranger_no_map_and_no_record`. |
 | D92 | not checked from outside | `a_fork_raises_the_alarm_however_far_apart_its_branches_are`, `a_captured_section_cannot_absorb`. |
 | D93 | not checked from outside | `false_alarms_cost_no_quorum_for_good`. |
-| D95, D114 | not checked from outside | `put_does_not_go_by_old_takedowns`, and [W20](bug-old-lists-of-takedowns.md)'s other tests. |
+| D95, D114 | not checked from outside | `put_does_not_go_by_old_takedowns`, and [W20](bugs/old-lists-of-takedowns.md)'s other tests. |
 | D99 | not checked from outside | `a_replaced_key_cannot_give_a_kept_grant_another_name`. |
 | D100 | not checked from outside | `a_merged_section_stops_after_a_side_is_wrongly_re_founded`, `the_founders_key_alone_stops_no_writes_once_the_root_has_retired_it`. W1 and S16 are open beside it. |
 | D103 | not checked from outside | `strangers_alone_never_make_a_node_step_aside`. |
-| D104 | not checked from outside | [H6](bug-liars-keep-a-leaver.md)'s tests. |
+| D104 | not checked from outside | [H6](bugs/liars-keep-a-leaver.md)'s tests. |
 | D105 | not checked from outside | `late_messages_do_not_cost_each_entry_a_minute_of_failed_rounds`. H12 is open for starved machines. |
 | D107 | not checked from outside | `a_holder_that_claims_nothing_is_stood_in_for`, `four_neighbours_that_invent_chunks_do_not_shrink_a_newcomer_with_room`. |
 | D108 | not checked from outside | `a_revoked_node_hands_over_a_last_copy_under_a_revoked_grant_that_its_holders_miss`. |
 | D109 | not checked from outside | `a_publisher_that_writes_to_single_holders_cannot_take_the_room_for_repair`, `a_write_is_refused_for_full_disks_only_if_they_stay_full`. |
 | D110 | not checked from outside | `no_excuse_lets_two_holders_that_pass_inquiries_block_a_patient_write`. |
 | D112 | not checked from outside | `a_section_survives_the_loss_of_its_largest_zone_and_one_more_elder`. P13 is open. |
-| D113 | not checked from outside | The simulation in [P9](bug-large-drops.md). |
+| D113 | not checked from outside | The simulation in [P9](bugs/large-drops.md). |
 
 | run | seed | commit | nodes | seconds | faults | writes | reads | load | cores | verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -771,13 +771,13 @@ Before those, fixes were checked as they came, in 21 runs, 58 minutes in all: 1,
 | purged | 1 | 1297f3d | 16 | 177 | 17 | 74 | 352 | 448 | 23%, 60% | passed |
 | detours | 901 | 1297f3d | 44 | 200 | 55 | 637 | 2155 | 414 | 12%, 31% | **broke D17** (b) |
 
-- (a) [P29](bug-repair-stalls-on-slow-uplinks.md). On afa53a5, 141 of 232 chunks were still short 181 s after seven neighbours had gone, and 87 after 261 s. 53 were short 182 s after the elders had gone too. All could be read at the end.
+- (a) [P29](bugs/repair-stalls-on-slow-uplinks.md). On afa53a5, 141 of 232 chunks were still short 181 s after seven neighbours had gone, and 87 after 261 s. 53 were short 182 s after the elders had gone too. All could be read at the end.
   On 1297f3d it was 40 of 258, and none after 207 s. The keys differ, so one run of each does not show whether a change in between has made it worse.
 - (b) P31's open part. After its fix had passed on 71e6eaa, the scenario was given a version to publish too. With all seven elders out of reach, that ends after a minute as "not known to be published". With three it works.
 - (c) **New, and not traced.** A node with a limit of 100 KB/s received 2.80 MB in 20 s, from 6 s after the limit was set. That is 140%, where the judge allows 131%. On 8f69dae it was 121%, and in the fourth check 122%.
-  It may be that the limit slows only the node's reading, while QUIC's windows let the senders run ahead. (It has since been traced, as [P33](bug-abandoned-uploads-pass-the-limit.md).)
+  It may be that the limit slows only the node's reading, while QUIC's windows let the senders run ahead. (It has since been traced, as [P33](bugs/abandoned-uploads-pass-the-limit.md).)
 - (d) **Not traced.** A healthy elder with an uplink of 30 KB/s was removed 220 s after the last fault, while dozens were leaving. It had called itself cut off for 25 s, and was an adult again 50 s later.
-  The cores were 90% busy on average, so this may be P17, or else its full uplink. Nothing was lost. But 84 of 85 leavers took over three minutes, so the run says little of B7. (It is now [P34](bug-leavers-overload-a-starved-elder.md).)
+  The cores were 90% busy on average, so this may be P17, or else its full uplink. Nothing was lost. But 84 of 85 leavers took over three minutes, so the run says little of B7. (It is now [P34](bugs/leavers-overload-a-starved-elder.md).)
 - (e) **Very likely the harness's fault.** One upload had no answer in 100 s, and its chunk reached no disk. The recorder's connection could inherit the mark of a cut-off node's failed call to the same gateway, and was then dropped too.
   A side experiment shows that. One node had just made such a call, and was cut off at each time that the kernel would have tried again. The record has no ports, so this is not proved. The recorder is [mended](changed-tests.md).
 - (f) The harness's fault, and mended only for the tenth check. It ran `node leave` 22 ms after it had started that node, and the command said that no node runs there. So the node was never asked to leave.
@@ -853,7 +853,7 @@ This is a release build. Every scenario ran but `worst-drops`, which was known t
 | undone | 901 | 8f69dae | 20 | 114 | 51 | 119 | 122 | 419 | 29%, 36% | passed |
 | unseated | 901 | 8f69dae | 26 | 105 | 37 | 541 | 1444 | 424 | 25%, 41% | passed |
 
-- (a) [W10](bug-nodes-serve-what-is-taken-down.md). The node that woke on 20 KB/s had the purge's notice within 21 ms, and still had its copy 20.5 s later. Nothing was served. So the third attack's changes have not cured this.
+- (a) [W10](bugs/nodes-serve-what-is-taken-down.md). The node that woke on 20 KB/s had the purge's notice within 21 ms, and still had its copy 20.5 s later. Nothing was served. So the third attack's changes have not cured this.
 - (b) **New: P31.** A publisher that reached all five holders, but none of the seven elders, failed after a minute. It asked for a confirmation only through elders that had signed.
 - (c) **W29,** which another developer had just found by reading. With no fault, six of 14 sections served withdrawn records 22 s later, and kept purged copies. Two still had them at the run's end. Three of 20 writes under a revoked grant were acknowledged.
 - (d) The harness's fault. A handover unseated one of the seven victims 0.4 s before the kill, so the quorum stayed, and the gateway was right. The set-up now sees to it that seven who sit are dead ([the change](changed-tests.md)).
@@ -882,9 +882,9 @@ These are release builds, checked by another developer than the sixth. 04f38c8 i
 | relayed | 801 | 99c7363 | 16 | 156 | 18 | 546 | 1873 | 71 | 16%, 30% | passed |
 | came-back | 801 | 99c7363 | 20 | 128 | 40 | 119 | 122 | 75 | 13%, 26% | passed |
 
-- (a) **New: [P29](bug-repair-stalls-on-slow-uplinks.md).** The scenario now takes seven neighbours ([the change](changed-tests.md)). 182 s later 145 of 324 chunks were still short, and 183 s after the loss of seven elders 496 of 508.
+- (a) **New: [P29](bugs/repair-stalls-on-slow-uplinks.md).** The scenario now takes seven neighbours ([the change](changed-tests.md)). 182 s later 145 of 324 chunks were still short, and 183 s after the loss of seven elders 496 of 508.
   The links would have carried all of them. A side run with 75 nodes on 04f38c8, made to trace this, broke B7 too.
-- (b) **New: [W28](bug-undecided-version-called-not-published.md).** A `put` was told that its version "is not published, as it is not decided yet, though it may still be". It appeared 8 s later.
+- (b) **New: [W28](bugs/undecided-version-called-not-published.md).** A `put` was told that its version "is not published, as it is not decided yet, though it may still be". It appeared 8 s later.
 
 ## The sixth check, of 2d5658e and later commits
 

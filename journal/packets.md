@@ -32,7 +32,7 @@ did not measure: at 250 reads a second, 3 ms of packets would overflow a socket 
 **Fewer acknowledgments (bfe0d0f) crashed nodes**, so every figure here with ten packets for each is from a build that we do not ship. Two of the nodes of
 `lab run --seed 15106` aborted under packet loss, and one of 60 that started at once on a busy machine. All three panicked in noq 1.6, writing a number of two bytes
 where one or none was left. By our reading that is the ACK_FREQUENCY frame. It is the only frame that is resent with no check of the room, and the second of two loss
-probes may be no longer than the first, which can be a bare ping. We have no test that provokes it. Our copy of noq [now checks](bug-acknowledgments-overflow-a-packet.md), and the setting has not been tried again.
+probes may be no longer than the first, which can be a bare ping. We have no test that provokes it. Our copy of noq [now checks](bugs/acknowledgments-overflow-a-packet.md), and the setting has not been tried again.
 
 **The aim of 9 s is missed.** The figure depends on the load, as a wake-up is shared by more packets when there are more. At 40 reads a second, from homes ten
 times as fast, it was 14.7. At 250 on loopback, where the kernel passes ten packets at once, it is 5.4. On a machine that other work kept busy, even the old code took 14.

@@ -178,7 +178,7 @@ The machine was very busy, so the patches' commands were not run by `testing/pla
 | `majority-quorum` | **Quorum**, with **Currency** and **Vacuity** | 627 in all |
 | `unverified-read` | **Bytes** | 45 |
 
-No plant is in the transport. The simulator does not run that, and [W29](bug-lists-do-not-cross-sections.md) was there.
+No plant is in the transport. The simulator does not run that, and [W29](bugs/lists-do-not-cross-sections.md) was there.
 
 ## Liars as real processes
 

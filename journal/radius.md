@@ -81,7 +81,7 @@ nearly always a small disk. Now the rest go by distance divided by the square of
 
 - A publisher that has a grant can use the room for repair, by sending its chunks as a node that hands them over would.
 - Four colluding neighbours can make a newcomer, or an adult whose disk is 80% full, shrink by all claiming chunks that do not exist.
-- What falls to a node from outside makes it shrink only until its own addresses take 3% of its disk, if four neighbours are full too. With room for fewer than six copies it can stay overfull ([the deadlock that there was](bug-full-section-deadlock.md)).
+- What falls to a node from outside makes it shrink only until its own addresses take 3% of its disk, if four neighbours are full too. With room for fewer than six copies it can stay overfull ([the deadlock that there was](bugs/full-section-deadlock.md)).
 - Where holders' copies alone nearly fill every disk, one forced shrinking forces the next. Among 150 adults without spares, at 91%, that made three entries a second, and the scenario took
   four times the processor time. So nobody is forced in a network without spares. With spares it takes the loss of about a third of a full section, and we have not measured how many entries follow.
 

@@ -25,7 +25,7 @@ ways of shortening that did more harm.
 - If a quorum has said "ready", at most f are dead. Liars can say it and then fall silent, but they could under any rule.
 - One who sits already and is dead is no worse in the new set. One who is new and dead is worse, so honest elders wait for those.
 
-**What was given up,** and has [since been narrowed](bug-liar-seats-a-dead-successor.md). A lying proposer can now seat up to f preferred successors that have just died, where it could seat none. It cannot choose them.
+**What was given up,** and has [since been narrowed](bugs/liar-seats-a-dead-successor.md). A lying proposer can now seat up to f preferred successors that have just died, where it could seat none. It cannot choose them.
 For the section to stop, its liars and those dead must be more than f, and the same liars could stop it as soon as so many sitting elders had just died.
 And a sitting elder that never says "ready" now keeps its seat, for as long as it votes. Two new successors who each tell another half of the elders delay
 one handover by about 12 s, and then sit.

@@ -5,7 +5,7 @@ link on their own disk, and list it soon afterwards, but saving never waits for 
 
 ## The problem
 
-A write told nobody but the chunk's keepers. So `audit` passed once they had all forgotten a record ([W5](bug-audit-passes-rotten-copies.md)), and the purge of
+A write told nobody but the chunk's keepers. So `audit` passed once they had all forgotten a record ([W5](bugs/audit-passes-rotten-copies.md)), and the purge of
 one nameless folder destroyed the `bagit.txt` of another.
 
 ## Options

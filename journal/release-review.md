@@ -14,7 +14,7 @@ It covers 05ba736 to feaf36e. The verdicts on changed tests are in [changed-test
 | Looks at a full member take no turn, so a liar can have an honest one sampled as fast as it answers. | reading | Left. The liar could read as much itself, and with turns, full neighbours would delay the looks that repair needs. |
 | A purged record is served by a node that gets a later list of withdrawals before the purge's list. | `a_purged_chunk_is_not_refused_between` | Left: see below. |
 | A node that has missed one list of withdrawals serves what it added, while the next is nowhere. | reading | Left. It is the known gap of a node that joins then. |
-| Without spares nobody is forced to shrink, and a trim does not count on the full. So a lowered capacity may not be reached. | reading, and since by [a test](bug-full-section-deadlock.md) | Left. The default has spares. |
+| Without spares nobody is forced to shrink, and a trim does not count on the full. So a lowered capacity may not be reached. | reading, and since by [a test](bugs/full-section-deadlock.md) | Left. The default has spares. |
 
 **The purge.** The steward's next list leaves out what has been purged. A node asks for the purge's list first, so the gap needs a node that has missed the purge, and then
 an empty list, a lying source or a purge's list that is nowhere. It ends when that list comes. To hold withdrawals back until then would let one lost list stop all takedowns.
@@ -43,4 +43,4 @@ In 8 seeds one to three nodes stayed above their capacity. All of those had room
 
 - **A member can have a full neighbour sampled without a limit,** by reading: each message that names it costs about ten calls, though only nine samples are open at once ([review](release-review.md)).
 - **A member can add 160 entries by shrinking step by step,** and again after each admission: by reading, 7,680 a day. It delays no removal or handover.
-  By growing and shrinking in turn it can add 480 a day, after about 1,000 at first ([journal](bug-full-section-deadlock.md#the-mornings)).
+  By growing and shrinking in turn it can add 480 a day, after about 1,000 at first ([journal](bugs/full-section-deadlock.md#the-mornings)).

@@ -26,7 +26,7 @@ We first took this for the same fault as 1041000730, where the judge dropped eve
 section had the chunk. 1041000730, 1041003794 and 41005043 then passed, and 1041000528 did not. Only in the first of those three did we follow each proof.
 
 **A joiner never hears that it is admitted (41001988).** It knew one node. Three lookups in a row lost a message, and each waited 20 s. Meanwhile its section admitted it, split away
-from that one node, and removed it after 46 s. It held no chunks. It has [since been fixed](bug-lost-joiner.md).
+from that one node, and removed it after 46 s. It held no chunks. It has [since been fixed](bugs/lost-joiner.md).
 
 **A failed write holds a leaver up (1041004189).** Power was cut as a chunk arrived. No disk finished writing it, four nodes set their torn files aside, and the write failed.
 One of them was leaving, and still waited for the chunk ten minutes later. It cannot tell such a file from the last copy of a saved chunk.

@@ -7,7 +7,7 @@ A sole elder waits for its owner's word, half of which lies outside its folder. 
 
 `snapshot-seven` cuts six elders of 19 off, decides a version, and starts seven others beside the six, from images of their disks. `snapshot-founder` starts the founder
 from an image made before its first start. On 0.3.0 the first forked in 2 runs of 2, and the second, which is a race, in 2 of 4.
-[The earlier proof](bug-old-disks-fork-the-history.md#why-no-fix-is-possible) that nothing helps assumed that a bare quorum must restart with every other member dead. Nobody had promised that.
+[The earlier proof](bugs/old-disks-fork-the-history.md#why-no-fix-is-possible) that nothing helps assumed that a bare quorum must restart with every other member dead. Nobody had promised that.
 
 ## Whom to wait for
 
@@ -89,7 +89,7 @@ is in the log. So the stall **never ended by itself,** nor by a restart or `node
 
 | way out | verdict |
 |---|---|
-| Cast the votes that were shown again, and echo f + 1 | [Forks with one liar among four.](bug-old-disks-fork-the-history.md#a-fix-that-failed-forgotten-rounds) |
+| Cast the votes that were shown again, and echo f + 1 | [Forks with one liar among four.](bugs/old-disks-fork-the-history.md#a-fix-that-failed-forgotten-rounds) |
 | Sign nil in the old rounds, as a copy does | It contradicts votes that all hold, so all seven would be banned. |
 | Take over the others' locks | It needs a new message, and a way to lock Malachite. |
 | **Leap over the old rounds, and back only what every other elder prevotes** (`voter/rejoin.rs`) | They are needed only if they are more than f, and just that many votes take the others to a later round. No new message. |

@@ -16,7 +16,7 @@ Reading found two more. Each `invite` parsed and rewrote the whole ledger, and n
 |---|---|
 | Three flags and a format for each command, as `refound` has | Six copies of one idea. |
 | One `deliver` command for any signed file | A purge's checks are hours old by then, and its withdrawal may have been undone. It would need a branch for each action. |
-| Carry the steward's folder to the safe and back | Two copies of the folder, which [undo each other](bug-old-copy-of-the-stewards-folder.md). |
+| Carry the steward's folder to the safe and back | Two copies of the folder, which [undo each other](bugs/old-copy-of-the-stewards-folder.md). |
 | **Run the command again, with the signed file in the place of the key** | Chosen. Every check runs twice, and a new action needs no code for it. A purge reads the archive twice. |
 
 Two things cannot be the same on both runs: new keys, and the list of what is kept. The keys wait in the folder, so the file has no secret. The list is taken from the file. The folder issues nothing
@@ -24,7 +24,7 @@ in between, as that would be void on delivery. `refound` signs entries and no no
 
 **Attacks on it.** The gathering machine is online, so the signer shows what it works out from the notice, and no description. A file may follow a notice that is long past, so the keys are always shown.
 Purges outrank changes of key, which was sound only while a purge could not be signed offline: one that was signed and dropped would later bring a stolen key back. So the folder notes each gathered
-file, and its next notice [outranks that](bug-signed-file-outlasts-a-later-notice.md). A lost folder loses the note. The signer sees how many chunks a purge deletes, and cannot tell which records those are.
+file, and its next notice [outranks that](bugs/signed-file-outlasts-a-later-notice.md). A lost folder loses the note. The signer sees how many chunks a purge deletes, and cannot tell which records those are.
 
 **A second attack, on the built commands,** found that showing only differences was the wrong idea: the thief chooses the notice that they are taken from.
 
@@ -39,7 +39,7 @@ file, and its next notice [outranks that](bug-signed-file-outlasts-a-later-notic
 
 Any other signed purge or change of key outranks later notices of a lower rank. `--deliver` with a ticket refused such a file. But delivered offline into an old folder, `announce` or that folder's next command handed it over without a word.
 The root's numbers run on through all ranks, so a notice with a higher rank and no higher number than the network's was made without knowing the network's. Every command now refuses that, unless `--lift` says that a stolen key cannot wait.
-That matters only for a notice of another copy of the folder, as the one that has gathered a file outranks it. The signer keeps [a note](bug-signer-follows-an-old-notice.md) of how far the notices have come.
+That matters only for a notice of another copy of the folder, as the one that has gathered a file outranks it. The signer keeps [a note](bugs/signer-follows-an-old-notice.md) of how far the notices have come.
 
 ## A list for 4.4 million invites
 

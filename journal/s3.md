@@ -26,7 +26,7 @@ Only the last option was built, so the others have reasons and no numbers.
 - **A tree that mirrors the paths would list the names in a withdrawn folder.** Ids are hashes, and rows are encrypted by path and link. Whoever can still read a page that lists the file can read its row. A guess at a folder's path can be confirmed.
 - **A chunk for each row** doubles the writes of small files, and makes a listing 1,000 reads. Rows are in shards, by folder.
 - **A manifest that nothing names passes for a record, and spares from takedowns.** An edit saved the folder after each step, which would be 255 such records for a version. It now saves only what the last step reaches. Parts get no manifests.
-- **The newest version's time for files from `put`** would make `aws s3 sync` skip a correction of the same length. The gateway bisected the versions, which [was wrong](bug-time-goes-back.md).
+- **The newest version's time for files from `put`** would make `aws s3 sync` skip a correction of the same length. The gateway bisected the versions, which [was wrong](bugs/time-goes-back.md).
 - **Keys that differ only in their accents' spelling** are one path. `sync --delete` would write the one, and then delete it as the other. So S3 refuses the second spelling.
 - **A version that is undecided may still be decided.** Made again, it would fail its own `If-None-Match`. The gateway announces the same version until it knows.
 - **`s3s`** holds a whole form in memory before it checks who has sent it, takes unsigned `x-amz-` headers, and logs signatures when debugging. The gateway refuses the first two, and turns its log off.
@@ -95,7 +95,7 @@ Guessing which stray pages are a version's would have cost writers nothing, but 
 
 Their tests are in [adopt/tests.rs](../crates/client/src/adopt/tests.rs).
 
-- A `put` that is killed before its version leaves a folder that nothing names. That spared from takedowns, until [it was fixed](bug-added-file-cannot-be-withdrawn.md).
+- A `put` that is killed before its version leaves a folder that nothing names. That spared from takedowns, until [it was fixed](bugs/added-file-cannot-be-withdrawn.md).
 - A purge of a folder that had filled over 30 versions deleted 2 of its 61 chunks. The earlier versions have other links at that path, and so spare. They cannot be told from the honest folder to which a thief has added junk.
   A purge of the thief's folder must leave that one whole, so the default stays, and the purge points to `--with-earlier-states`. With that option the steward names the path in all earlier versions of that one name.
   Other paths, other names and later versions still spare. Comparing the versions' grants would not do, as a thief has the honest grant. A folder of four versions lost 2 of its 5 chunks without the option, and the rest with it.

@@ -12,7 +12,7 @@ The review's signed cuts and its new key for each restored node were rejected, a
 | 5 | Keep the steward's key offline. | **Partly.** Daily invites need only [a stock](desk.md). `withdraw`, `purge` and `adopt` still dial with that key, as nodes give withdrawn chunks to no other. A key for reading needs a new rule in nodes, and is not built. |
 | 6 | Never put both checkpoint keys on one server. | **Stands.** The root vouches for both, so keys made on the servers add two commands and a trip to the safe to every founding. The folder that has both also has the steward's key. |
 | 7 | Leave two signers running, and audit daily. | **Partly.** Both have units, and `status` warns while a large network has no checkpoint. A checkpoint has no date, so nothing warns of an old one. |
-| 8 | Sign from one folder only. | **Done,** in that a command which would undo another copy's work [refuses](bug-old-copy-of-the-stewards-folder.md). Nodes cannot demand a chain of hashes: they keep only the newest notice, and a thief could break the chain. |
+| 8 | Sign from one folder only. | **Done,** in that a command which would undo another copy's work [refuses](bugs/old-copy-of-the-stewards-folder.md). Nodes cannot demand a chain of hashes: they keep only the newest notice, and a thief could break the chain. |
 | 9 | Delete an undelivered re-founding. | **Stands.** Only cuts would void one, as no rule reads a clock. |
 | 10 | Publish nothing while old elders may return. | **Done** where a version may be unknown: the re-founding then closes the name's numbers. |
 | 11 | Never copy a node's folder. | **Partly.** A node that starts waits for two thirds of its section. Two copies that run at once still get banned. |

@@ -65,7 +65,7 @@ There the dead were found in three batches, after 8.7, 13.4 and 14.8 s, so the t
 - **Entries that do not fit. It hit.** 29 of the longest reports and the largest state are 498 KiB, where a change may have 480. An elder now makes and takes reports of at most 128 × 31 / seats observations, which is 92.
   A merge's commit had carried every report, which did not fit at 31 either. It now has a quorum's.
 - **An old network does not get the whole gain. It hit,** and stays: the last row of the first table. Merging its sections would need a higher size for merges, at which sections merge every night.
-- **One very large zone. It hit.** Such a section now seats fewer: see [the zones](bug-zone-and-one-more.md#with-up-to-43-elders).
+- **One very large zone. It hit.** Such a section now seats fewer: see [the zones](bugs/zone-and-one-more.md#with-up-to-43-elders).
 - A client with an older notice never works out seats, as it follows signed terms. A plain adult of 0.3.0 follows by proofs, which `an_upgraded_network_seats_more_elders…` shows.
 - A merged section may fall back to protocol 4. It then keeps the target's elders, who are as few as that protocol wants.
 - A re-founding still needs only 19 candidates, and seats as many as they allow.
@@ -109,7 +109,7 @@ take at most two thirds of the adults, and go to none that is ranked last: 22 fr
 and only under the rules of protocol 5 ([why 43](seats.md)).
 
 **Who the elders are** follows from the state too. They are the adults with the lowest hashes of their addresses, with no
-more than f - 1 from one zone while there are other candidates. It is f if f is 1, or if two zones have over three fifths of the adults ([why](bug-zone-and-one-more.md)). An adult that has been ranked last comes behind all others,
+more than f - 1 from one zone while there are other candidates. It is f if f is 1, or if two zones have over three fifths of the adults ([why](bugs/zone-and-one-more.md)). An adult that has been ranked last comes behind all others,
 for 1,000 entries, not counting those that only publish versions. A node's zone is its invite's label, or else its provider by [the steward's table](../docs/commands.md),
 or else the /16 (/32 in IPv6) that its packets come from.
 

@@ -236,10 +236,10 @@ Half of the seeds of `names` and `takedowns` had the harsh mix, and begin 100000
 
 | seed | commit | what happened | cause |
 |---|---|---|---|
-| `takedowns` 1927200036 | 8f69daeb | A leaver waited for ever. | [H24](bug-leaver-with-a-rotten-withdrawn-copy.md), fixed since. |
-| `cramped` 927400244 | 8ef9ebfb | So did eight, after a split. | [H25](bug-leavers-wait-for-a-siblings-room.md), open. |
-| `names` 927100114 | afa53a55 | So did one, with a torn copy of a record that nobody had saved. | The cost of [L9](bug-leaver-skips-unreadable-copies.md#a-torn-copy-of-what-was-never-saved). |
-| `exodus` 927300771, 927300841 and 927300868 | 2eb75a7b | No chunk could be read. | [H12](bug-stalls-and-stranded-nodes.md#stranded-nodes), open: every node that the reader knew had gone, and these runs give it no stable contact. |
+| `takedowns` 1927200036 | 8f69daeb | A leaver waited for ever. | [H24](bugs/leaver-with-a-rotten-withdrawn-copy.md), fixed since. |
+| `cramped` 927400244 | 8ef9ebfb | So did eight, after a split. | [H25](bugs/leavers-wait-for-a-siblings-room.md), open. |
+| `names` 927100114 | afa53a55 | So did one, with a torn copy of a record that nobody had saved. | The cost of [L9](bugs/leaver-skips-unreadable-copies.md#a-torn-copy-of-what-was-never-saved). |
+| `exodus` 927300771, 927300841 and 927300868 | 2eb75a7b | No chunk could be read. | [H12](bugs/stalls-and-stranded-nodes.md#stranded-nodes), open: every node that the reader knew had gone, and these runs give it no stable contact. |
 
 Three more seeds at 8f69daeb passed the limit of 300 s of real time while they got next to no processor: `defaults` 927500064, and `cramped` 927400158 and 927400173. Each passed when it was run alone.
 

@@ -17,7 +17,7 @@ a second took the whole machine. Answers later than 8 s were thrown away, so no 
 | A node that hears nobody sends eight probes at a time, counts towards no verdict, and tells two elders at most. | Its cost no longer grows with the seats. |
 | A watcher that could not tell of a suspect does so as soon as it hears anybody. | It waited three more probes, whenever two neighbours had died. |
 | A removal does not wait for a handover that awaits the one to be removed, nor for suspects that are no members any more. | Each cost a second. |
-| Once most elders accuse a member that the elder has never heard, two own misses will do. | [H27](bug-dead-elder-outlasts-a-storm.md#restarts) |
+| Once most elders accuse a member that the elder has never heard, two own misses will do. | [H27](bugs/dead-elder-outlasts-a-storm.md#restarts) |
 | A withdrawn accusation ends the slot after 10 s, or at once if an elder suspects or accuses that member anew. | See below. |
 
 The multiplier, its recovery and the rule for late timers are gone, with four named durations. A starved observer's lateness shows in its round trips anyway.
@@ -46,7 +46,7 @@ That this was the cause on real processes is likely, and not shown. The price is
 
 - **P17 and P34.** In their tests no answer of the node arrives before the verdict, so there is nothing to measure. Only a longer wait for all would help, and the dead would stay holders for as long.
 - **H12's stall.** 60 who join at once on 0.3% need about a minute of the machine for their handshakes, and votes wait behind those. All are now adults after about 160 s, but entries are still up to 87 s apart.
-  Ending that takes pacing of lookups, requests and admissions, which [was tried](bug-stalls-and-stranded-nodes.md#stalls), and slows healthy joins.
+  Ending that takes pacing of lookups, requests and admissions, which [was tried](bugs/stalls-and-stranded-nodes.md#stalls), and slows healthy joins.
 
 **A wrong guess:** that a node which hears nobody should never count. A sole elder whose only member has died hears nobody, and is a quorum.
 

@@ -1,7 +1,7 @@
 # Naming the member that brings chunks under a revoked grant
 
 Nodes note whom they got each doubtful chunk from, and `steward suspects` follows those trails back. It calls a member a source only on the word of four others.
-This closes nothing of [W12](bug-revoked-grant-writes.md), whose remedy was to revoke an invite that nothing named.
+This closes nothing of [W12](bugs/revoked-grant-writes.md), whose remedy was to revoke an invite that nothing named.
 
 | option | why not |
 |---|---|

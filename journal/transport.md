@@ -95,7 +95,7 @@ time out; this way the first takes one. Neither alternative was built. That let 
 [sources take turns](turns.md).
 
 A download limit is kept by reading slowly, with a stream window of an eighth of a second. Each transfer can run that
-far ahead of the limit, and 4 KiB at least. One that is given up is [charged for that](bug-abandoned-uploads-pass-the-limit.md) afterwards. Members' probes and votes never wait, so a flood of those can exceed a limit.
+far ahead of the limit, and 4 KiB at least. One that is given up is [charged for that](bugs/abandoned-uploads-pass-the-limit.md) afterwards. Members' probes and votes never wait, so a flood of those can exceed a limit.
 
 ## A node's memory after a burst
 

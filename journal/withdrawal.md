@@ -17,7 +17,7 @@ read has failed, and then says why. Gateways ask every 3 s, since their caches w
 copies proved, and that a copy left in the other half of a split cannot get the proofs on which it would be deleted.
 
 **The last whole list counts.** A notice comes seconds before its list. Failing open would expose all earlier withdrawals at each new one, and failing closed would stop all
-reads. The last whole list is stored with the notices, so a restart changes nothing. A node that has never had it [gets it through its section](bug-nodes-serve-what-is-taken-down.md).
+reads. The last whole list is stored with the notices, so a restart changes nothing. A node that has never had it [gets it through its section](bugs/nodes-serve-what-is-taken-down.md).
 
 **That holds for a replaced key too.** At first its list went at once, as it may be a thief's. That lifted the true withdrawals as well, and a reader got such a record in two of six runs of `upkeep.py`.
 Now the thief's list lasts until the new key's is there, which is seconds longer. The root's notice names that list too, or whoever passed it on without the new key's notice could lift everything.
@@ -29,7 +29,7 @@ archive, to hide a record that is seldom there. Its `/readyz` fails meanwhile, a
 manifests in the steward's folder, where a purge would leave them behind, or to lift a withdrawal for a moment. Showing the key to nodes adds one comparison, and gives its thief nothing that he could not take by undoing the withdrawal.
 
 **All withdrawals are worked out together.** Two bags spare each other's `bagit.txt` until both are withdrawn, and it must come back with either. Only the later one has it, as
-[none may grow unseen](bug-withdrawal-grows-unseen.md). But a chunk that a later
+[none may grow unseen](bugs/withdrawal-grows-unseen.md). But a chunk that a later
 version lists elsewhere stays withdrawn, or any publisher could end a withdrawal with `mv`. A purge leaves such a chunk alone.
 
 **A withdrawal is refused while a collection cannot be read,** as it would hide shared files. `--force` overrides that, or any publisher could block all takedowns with one missing manifest.

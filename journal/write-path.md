@@ -77,7 +77,7 @@ their client can try again.
 
 ## Limits
 
-- Copies can still be destroyed just after the second look, or within the first 3 s ([now one second](bug-acknowledged-without-copies.md)). Those holders have failed within the repair window, as promise 1 counts it.
+- Copies can still be destroyed just after the second look, or within the first 3 s ([now one second](bugs/acknowledged-without-copies.md)). Those holders have failed within the repair window, as promise 1 counts it.
 - Room is not reserved. The writes under way at the moment when two holders fill up, or sent on credit that others have overtaken, can leave three copies.
   So can two holders that lie about having room.
 - A holder can tell a forwarded write by its nonce, if the publisher has shown it that nonce directly. Two that refuse those and satisfy inquiries block

@@ -90,7 +90,7 @@ impl Tree {
 
     /// Learns the content of a folder's files at the disk's speed, on a thread that ends when nobody else has the
     /// tree. A backup that links to a file leaves the same trace as a rewrite that puts the time back, and
-    /// only the content tells them apart. See `journal/bug-torn-file.md`.
+    /// only the content tells them apart. See `journal/bugs/torn-file.md`.
     pub fn read_ahead(self: Arc<Self>, path: PathBuf, shape: Shape) {
         if let Self::Folder(_) = *self {
             std::thread::spawn(move || self.learn(&path, shape, &|| Arc::strong_count(&self) > 1));

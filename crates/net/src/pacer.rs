@@ -740,7 +740,7 @@ mod tests {
         assert_kept_beside_abandoned(8).await;
     }
 
-    /// Open: journal/bug-abandoned-uploads-pass-the-limit.md. Their windows alone are over the limit.
+    /// Open: journal/bugs/abandoned-uploads-pass-the-limit.md. Their windows alone are over the limit.
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "the limit is passed")]
     async fn a_download_limit_holds_however_many_uploads_are_given_up() {

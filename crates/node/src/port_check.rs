@@ -130,7 +130,7 @@ mod tests {
         assert!(!check.is_closed());
     }
 
-    /// Open: journal/bug-unreachable-holder-says-healthy.md.
+    /// Open: journal/bugs/unreachable-holder-says-healthy.md.
     #[test]
     #[should_panic(expected = "it passes for open")]
     fn a_port_that_was_closed_before_the_start_is_noticed_within_200_s() {

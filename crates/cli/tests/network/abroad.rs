@@ -141,7 +141,7 @@ fn a_versions_record_and_top_page_are_abroad_once_it_is_published() -> Result<()
     Ok(())
 }
 
-/// Open: journal/bug-blackout-after-a-version-hides-the-whole-name.md. Every path of the name needs that record.
+/// Open: journal/bugs/blackout-after-a-version-hides-the-whole-name.md. Every path of the name needs that record.
 #[test]
 #[should_panic(expected = "a blackout would hide the whole name")]
 fn no_version_is_published_whose_record_no_keeper_abroad_has_taken() {

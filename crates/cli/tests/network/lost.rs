@@ -55,7 +55,7 @@ fn adding_all_batches_again_mends_a_page_that_lists_two_of_them() {
     shell.run("ls sample@3/box").expect("the page stays lost");
 }
 
-/// Open: journal/bug-lost-record-closes-its-name.md.
+/// Open: journal/bugs/lost-record-closes-its-name.md.
 #[test]
 #[should_panic(expected = "the name stays closed")]
 fn a_name_whose_newest_record_is_lost_goes_on_although_its_entry_is_dropped() {

@@ -272,7 +272,7 @@ fn an_unlisted_file_of_three_chunks_is_rescued_whole_without_its_link() {
     has_records(&shell, "short").expect("it comes out in pieces");
 }
 
-/// Open: journal/bug-rescue-believes-any-journal.md.
+/// Open: journal/bugs/rescue-believes-any-journal.md.
 #[test]
 #[should_panic(expected = "the withdrawn file is written")]
 fn a_folder_without_its_journal_gives_no_withdrawn_file() {

@@ -419,7 +419,7 @@ fn a_false_checkpoint_after_a_true_one_loses_no_write() {
     assert_a_new_publisher_loses_no_write(&twins);
 }
 
-/// Open: journal/bug-stolen-keys-and-many-sources.md.
+/// Open: journal/bugs/stolen-keys-and-many-sources.md.
 #[test]
 #[should_panic(expected = "an acknowledged write is not in the true network")]
 fn a_checkpoint_by_both_stolen_keys_loses_no_write_of_a_publisher_who_reaches_honest_nodes() {
@@ -461,7 +461,7 @@ fn the_second_key_refuses_a_thiefs_checkpoint_and_the_service_notices_it() -> Re
     Ok(())
 }
 
-/// Open: journal/bug-stolen-keys-and-many-sources.md.
+/// Open: journal/bugs/stolen-keys-and-many-sources.md.
 #[test]
 #[should_panic(expected = "a new party does not find the true network")]
 fn a_checkpoint_by_both_stolen_keys_misleads_no_new_party() {
@@ -544,7 +544,7 @@ fn a_founder_on_loopback_makes_no_trial_of_a_network_with_a_public_contact() -> 
     Ok(())
 }
 
-/// Open for a trial, and for a network of 0.3.0 whose staff do nothing: journal/bug-retired-founder.md.
+/// Open for a trial, and for a network of 0.3.0 whose staff do nothing: journal/bugs/retired-founder.md.
 #[test]
 #[should_panic(expected = "an acknowledged write is not in the true network")]
 fn the_founders_key_loses_no_write_in_a_network_that_need_not_retire_it() {
@@ -599,7 +599,7 @@ fn the_founders_key_misleads_no_new_node_that_also_reaches_an_honest_one() {
     adults.expect("a new node has joined the false network");
 }
 
-/// Open: journal/bug-retired-founder.md. Each invite names three of the thief's nodes, and then a true one.
+/// Open: journal/bugs/retired-founder.md. Each invite names three of the thief's nodes, and then a true one.
 #[test]
 #[should_panic(expected = "a new node has joined the false network")]
 fn the_founders_key_misleads_no_new_node_in_a_network_that_need_not_retire_it() {

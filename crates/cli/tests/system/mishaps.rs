@@ -77,7 +77,7 @@ fn a_node_waits_while_its_date_is_before_1970() -> Result<()> {
     Ok(())
 }
 
-/// Open: journal/bug-date-before-1970-aborts-a-node.md. The dialler's handshake cannot end while the node is
+/// Open: journal/bugs/date-before-1970-aborts-a-node.md. The dialler's handshake cannot end while the node is
 /// frozen, so the date jumps in the middle of it.
 #[test]
 #[should_panic(expected = "it aborts")]

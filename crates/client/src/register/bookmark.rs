@@ -2,7 +2,7 @@
 //!
 //! A small file, or a record that also lies inside another, leaves no other trace. A bookmark is an ordinary
 //! chunk with the link in it. So no elder decides it and no throttle holds it up, and a takedown's search for
-//! unlisted records comes across it. See `journal/bug-purge-destroys-an-acknowledged-upload.md`.
+//! unlisted records comes across it. See `journal/bugs/purge-destroys-an-acknowledged-upload.md`.
 
 use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;

@@ -1,5 +1,5 @@
 //! What wget and rclone need to mirror a collection rightly. Each of these would mislead other programs,
-//! so it goes by `User-Agent`. `journal/bug-mirrors-and-resumed-downloads.md` has the trials.
+//! so it goes by `User-Agent`. `journal/bugs/mirrors-and-resumed-downloads.md` has the trials.
 
 use std::time::{Duration, UNIX_EPOCH};
 

@@ -87,7 +87,7 @@ async fn a_body_that_is_cut_or_has_a_trailer_is_not_acknowledged() {
     assert!(site.memory.state().chunks.is_empty());
 }
 
-/// Open: journal/bug-judge-excused-late-answers.md. The file and its bookmark each have a write's minute.
+/// Open: journal/bugs/judge-excused-late-answers.md. The file and its bookmark each have a write's minute.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the answer is late")]
 async fn a_small_upload_is_answered_within_a_minute_although_each_write_takes_35_s() {

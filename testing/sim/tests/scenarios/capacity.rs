@@ -77,7 +77,7 @@ fn s41_a_node_whose_capacity_is_halved_gets_below_it_and_no_chunk_is_short_meanw
     assert_eq!(world.missing_copy(), None);
 }
 
-/// Three others have room for all that it holds. Open: journal/bug-full-section-deadlock.md.
+/// Three others have room for all that it holds. Open: journal/bugs/full-section-deadlock.md.
 #[test]
 #[should_panic(expected = "it stays above its capacity")]
 fn without_spares_a_node_gets_below_a_lowered_capacity_although_its_neighbours_are_full() {

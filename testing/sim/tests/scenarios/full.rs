@@ -560,7 +560,7 @@ fn a_publisher_that_outruns_repair_cannot_take_the_room_for_it() {
     assert_cannot_outrun_repair(World::add_client);
 }
 
-/// Open: journal/bug-room-for-repair.md. No quota holds for what an elder writes.
+/// Open: journal/bugs/room-for-repair.md. No quota holds for what an elder writes.
 #[test]
 #[should_panic(expected = "saved chunks are short")]
 fn a_publisher_that_runs_an_elder_cannot_take_the_room_for_repair() {

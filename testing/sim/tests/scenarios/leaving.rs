@@ -471,7 +471,7 @@ fn leaver_with_a_torn_file() -> (World, Address, HostId) {
     (world, torn, holders[0])
 }
 
-/// Open: journal/bug-leaver-skips-unreadable-copies.md. It cannot tell that file from the last copy of a saved chunk.
+/// Open: journal/bugs/leaver-skips-unreadable-copies.md. It cannot tell that file from the last copy of a saved chunk.
 #[test]
 #[should_panic(expected = "a torn file keeps the leaver")]
 fn a_leaver_goes_although_it_has_a_torn_file_of_a_write_that_never_ended() {
@@ -792,7 +792,7 @@ fn holders_that_take_a_chunk_and_go_on_denying_it_do_not_keep_a_leaver() {
     }
 }
 
-/// Open: journal/bug-liars-keep-a-leaver.md. To the leaver these two are holders on very slow links.
+/// Open: journal/bugs/liars-keep-a-leaver.md. To the leaver these two are holders on very slow links.
 #[test]
 #[should_panic(expected = "in vain until it has left")]
 fn two_holders_that_neither_show_a_chunk_nor_take_it_do_not_keep_a_leaver_for_good() {

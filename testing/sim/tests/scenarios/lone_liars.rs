@@ -88,7 +88,7 @@ fn the_founders_key_alone_stops_no_writes_once_the_root_has_retired_it() {
     show_the_founders_other_past(true);
 }
 
-/// Open for a trial, and for a network of 0.3.0 whose staff do nothing: journal/bug-retired-founder.md.
+/// Open for a trial, and for a network of 0.3.0 whose staff do nothing: journal/bugs/retired-founder.md.
 #[test]
 #[should_panic(expected = "the alarm stops writes")]
 fn the_founders_key_alone_stops_no_writes_in_a_network_that_need_not_retire_it() {

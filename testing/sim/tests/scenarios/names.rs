@@ -431,7 +431,7 @@ fn a_version_that_waits_at_an_elder_does_not_take_a_number_that_the_order_closes
     assert_eq!(head(&mut world, "maps"), Some(chain[0].version.head()), "maps@2 has two meanings");
 }
 
-/// Open: journal/bug-refounding-drops-versions.md. The rival has lost a race for number 2 behind the cut.
+/// Open: journal/bugs/refounding-drops-versions.md. The rival has lost a race for number 2 behind the cut.
 #[test]
 #[should_panic(expected = "maps@2 has a second meaning")]
 fn a_record_that_was_never_decided_is_not_brought_back() {
@@ -475,7 +475,7 @@ fn a_version_that_has_skipped_numbers_comes_back_after_a_second_re_founding() {
     }
 }
 
-/// Open: journal/bug-refounding-drops-versions.md. Its number then leads to no version.
+/// Open: journal/bugs/refounding-drops-versions.md. Its number then leads to no version.
 #[test]
 #[should_panic(expected = "the acknowledged version 2 is not in its name's history")]
 fn versions_come_back_although_their_name_has_moved_on() {

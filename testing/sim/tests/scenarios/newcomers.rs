@@ -118,7 +118,7 @@ fn a_slow_newcomer_is_promoted_beside_writes_that_it_keeps_up_with() {
     assert_promoted_beside(1);
 }
 
-/// Open: journal/bug-newcomers-hold-each-other-up.md.
+/// Open: journal/bugs/newcomers-hold-each-other-up.md.
 #[test]
 #[should_panic(expected = "it is still a newcomer")]
 fn a_newcomer_is_promoted_although_writes_outrun_it() {

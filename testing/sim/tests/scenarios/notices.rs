@@ -46,7 +46,7 @@ fn s45_a_ticket_an_invite_and_a_sleeper_get_in_when_all_that_they_knew_has_gone(
     }
 }
 
-/// Open: journal/bug-stalls-and-stranded-nodes.md.
+/// Open: journal/bugs/stalls-and-stranded-nodes.md.
 #[test]
 #[should_panic(expected = "the sleeper is stranded")]
 fn a_sleeper_gets_in_without_a_stable_contact_when_all_that_it_knew_has_gone() {
@@ -60,7 +60,7 @@ fn a_sleeper_gets_in_without_a_stable_contact_when_all_that_it_knew_has_gone() {
     assert!(world.is_adult(sleeper), "the sleeper is stranded");
 }
 
-/// Open: journal/bug-stalls-and-stranded-nodes.md.
+/// Open: journal/bugs/stalls-and-stranded-nodes.md.
 #[test]
 #[should_panic(expected = "the reader is stranded")]
 fn a_reader_gets_in_without_a_stable_contact_when_all_that_it_knew_has_gone() {

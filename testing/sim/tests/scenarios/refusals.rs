@@ -629,7 +629,7 @@ fn a_holder_that_ignores_two_reads_in_three_is_stood_in_for() {
     }
 }
 
-/// Open: journal/bug-holder-answers-only-challenges.md. A challenge comes from a member's key.
+/// Open: journal/bugs/holder-answers-only-challenges.md. A challenge comes from a member's key.
 #[test]
 #[should_panic(expected = "nobody stands in for it")]
 fn a_holder_that_serves_only_members_is_stood_in_for() {

@@ -92,7 +92,7 @@ fn a_revoked_grant_writes_nothing_more_and_what_it_saved_is_still_repaired() {
     assert!(world.write(reader, chunk).is_ok());
 }
 
-/// Open: journal/bug-cut-off-section-takes-a-revoked-grants-writes.md.
+/// Open: journal/bugs/cut-off-section-takes-a-revoked-grants-writes.md.
 #[test]
 #[should_panic(expected = "the revoked grant writes")]
 fn a_section_that_is_cut_off_whole_takes_no_write_of_a_grant_that_is_revoked_meanwhile() {
@@ -997,7 +997,7 @@ impl Liar for Padder {
     }
 }
 
-/// Open: journal/bug-revoked-node-with-a-last-copy.md.
+/// Open: journal/bugs/revoked-node-with-a-last-copy.md.
 #[test]
 #[should_panic(expected = "its vouchers are not counted")]
 fn a_nodes_capacity_counts_the_vouchers_of_a_copy_that_came_alone() {

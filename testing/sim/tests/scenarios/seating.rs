@@ -166,7 +166,7 @@ fn a_grown_section_survives_the_loss_of_a_zone_with_most_of_its_adults() {
     lose_a_zone_of(42, false);
 }
 
-/// Open: journal/bug-zone-and-one-more.md.
+/// Open: journal/bugs/zone-and-one-more.md.
 #[test]
 #[should_panic(expected = "the zone has taken the quorum with it")]
 fn a_grown_section_survives_the_loss_of_a_zone_with_most_of_its_adults_and_one_more_elder() {

@@ -185,7 +185,7 @@ fn unseat_a_dead_elder_beside_restarts_of(others: usize) {
     assert!(!world.is_elder(sitting[0]), "it still sits");
 }
 
-/// Open: journal/bug-dead-elder-outlasts-a-storm.md.
+/// Open: journal/bugs/dead-elder-outlasts-a-storm.md.
 #[test]
 #[should_panic(expected = "they are removed and replaced")]
 fn a_section_outlives_three_of_its_seven_elders_that_die_two_seconds_apart() {
@@ -198,14 +198,14 @@ fn a_section_outlives_three_of_its_seven_elders_that_die_two_seconds_apart() {
     await_removal(&mut world, &dead);
 }
 
-/// Open: journal/bug-dead-elder-outlasts-a-storm.md.
+/// Open: journal/bugs/dead-elder-outlasts-a-storm.md.
 #[test]
 #[should_panic(expected = "it still sits")]
 fn a_dead_elder_is_unseated_although_half_of_the_others_keep_restarting() {
     unseat_a_dead_elder_beside_restarts_of(3);
 }
 
-/// Open: journal/bug-dead-elder-outlasts-a-storm.md. An outage spreads from one elder to three more.
+/// Open: journal/bugs/dead-elder-outlasts-a-storm.md. An outage spreads from one elder to three more.
 #[test]
 #[should_panic(expected = "one is removed")]
 fn an_elder_that_returns_three_seconds_after_the_quorum_is_not_removed() {

@@ -190,7 +190,7 @@ fn an_elders_repeated_votes_take_under_half_of_a_low_limit() {
     assert!((1..9 * 5_000).contains(&bytes), "{bytes}");
 }
 
-/// Open: journal/bug-drops.md. Proposals, first votes and entries wait for no limit.
+/// Open: journal/bugs/drops.md. Proposals, first votes and entries wait for no limit.
 #[test]
 #[should_panic(expected = "an elder passes its limit")]
 fn an_elder_keeps_to_a_low_limit_while_members_die() {

@@ -36,7 +36,7 @@ fn repair_is_in_time_after_six_neighbours_have_gone_at_once() {
     lose_neighbours(6, 24, World::REPAIR_TIME);
 }
 
-/// Open: journal/bug-large-drops.md. The few that are left must send gigabytes over home links.
+/// Open: journal/bugs/large-drops.md. The few that are left must send gigabytes over home links.
 #[test]
 #[should_panic(expected = "repair is late")]
 fn repair_is_in_time_after_eight_neighbours_have_gone_at_once() {
@@ -71,7 +71,7 @@ fn a_busy_source_is_asked_for_spares_less_and_less_often() {
     assert!((1..5000).contains(&refusals.count()), "{} spares are refused", refusals.count());
 }
 
-/// Open: journal/bug-drops.md. The sources also send lists and maps, and if they are elders, reports and votes.
+/// Open: journal/bugs/drops.md. The sources also send lists and maps, and if they are elders, reports and votes.
 #[test]
 #[should_panic(expected = "repair is late")]
 fn repair_is_in_time_on_slow_uplinks_that_would_carry_it_in_two_minutes() {
@@ -216,7 +216,7 @@ fn with_a_thin_half() -> (World, Vec<HostId>) {
     (world, lost)
 }
 
-/// Open: journal/bug-crowds.md. The simulator has no packets, and nobody reads here. So the links are cut to
+/// Open: journal/bugs/crowds.md. The simulator has no packets, and nobody reads here. So the links are cut to
 /// what those left of 30 KB/s on real processes, which would carry the copies in 140 s.
 #[test]
 #[should_panic(expected = "repair is late")]

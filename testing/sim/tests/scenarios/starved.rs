@@ -180,7 +180,7 @@ fn run_starved(world: &mut World, clock: &Cell<Time>, starved: &[HostId], time: 
     resume_unwind(failure)
 }
 
-/// Open: journal/bug-starved-machines-and-owners-limits.md.
+/// Open: journal/bugs/starved-machines-and-owners-limits.md.
 #[test]
 #[should_panic(expected = "a starved node is removed")]
 fn no_healthy_node_is_removed_from_a_machine_that_is_far_too_crowded() {
@@ -229,7 +229,7 @@ fn an_elder_with_a_hundredth_of_a_core_is_not_removed() {
     starve_an_elder_beside(0);
 }
 
-/// Open: journal/bug-leavers-overload-a-starved-elder.md.
+/// Open: journal/bugs/leavers-overload-a-starved-elder.md.
 #[test]
 #[should_panic(expected = "a starved node is removed")]
 fn nor_is_it_while_most_of_its_section_leaves() {
@@ -292,7 +292,7 @@ fn elders_on_slow_uplinks_admit_a_crowd() {
     world.run_until("all are admitted", secs(180), |w| crowd.iter().all(|node| w.is_member(*node)));
 }
 
-/// Open: journal/bug-stalls-and-stranded-nodes.md. An idle node needs about this share of a core.
+/// Open: journal/bugs/stalls-and-stranded-nodes.md. An idle node needs about this share of a core.
 #[test]
 #[should_panic(expected = "nothing was decided for")]
 fn a_section_that_grows_on_a_starved_machine_goes_on_deciding() {

@@ -455,7 +455,7 @@ fn a_holder_and_the_spare_that_has_taken_its_place_do_not_both_count() {
     }
 }
 
-/// Open: journal/bug-liars-keep-a-leaver.md. For all it knows these two are the only honest keepers.
+/// Open: journal/bugs/liars-keep-a-leaver.md. For all it knows these two are the only honest keepers.
 #[test]
 #[should_panic(expected = "in vain until it has left")]
 fn two_holders_that_answer_nothing_do_not_keep_a_leaver_with_a_withdrawn_chunk() {
@@ -468,7 +468,7 @@ fn two_holders_that_answer_nothing_do_not_keep_a_leaver_with_a_withdrawn_chunk()
     world.run_until("it has left", secs(1200), |world| !world.is_member(leaver));
 }
 
-/// Open: journal/bug-liars-keep-a-leaver.md. The two of H24's test still answer a request for a receipt.
+/// Open: journal/bugs/liars-keep-a-leaver.md. The two of H24's test still answer a request for a receipt.
 #[test]
 #[should_panic(expected = "in vain until it has left")]
 fn two_holders_that_answer_nothing_do_not_keep_a_leaver_with_a_rotten_withdrawn_copy() {

@@ -499,7 +499,7 @@ fn no_excuse_lets_two_holders_that_pass_inquiries_block_a_patient_write() {
     }
 }
 
-/// Each try ends after 3 s, long before it would appeal. Open: journal/bug-two-refusers.md.
+/// Each try ends after 3 s, long before it would appeal. Open: journal/bugs/two-refusers.md.
 #[test]
 #[should_panic(expected = "the write is blocked for good")]
 fn two_holders_that_say_they_are_full_do_not_block_an_impatient_write() {
@@ -536,7 +536,7 @@ fn a_stranger_cannot_have_a_holder_demoted_by_appealing() {
     assert_eq!(root(&world).members, before.members);
 }
 
-/// Open: journal/bug-publisher-demotes-a-slow-holder.md. The elders' transfers share the holder's
+/// Open: journal/bugs/publisher-demotes-a-slow-holder.md. The elders' transfers share the holder's
 /// link, so each of them times out.
 #[test]
 #[should_panic(expected = "an honest holder is demoted")]

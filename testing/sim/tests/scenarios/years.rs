@@ -263,7 +263,7 @@ fn a_client_never_falls_back_from_its_checkpoint_to_the_genesis() {
 }
 
 /// No message tells this from a false checkpoint that one honest node disputes. So each rule that has kept
-/// a client from that has broken this: see journal/bug-stolen-keys-and-many-sources.md.
+/// a client from that has broken this: see journal/bugs/stolen-keys-and-many-sources.md.
 #[test]
 fn one_honest_node_lets_a_new_client_in_from_a_true_checkpoint() {
     let mut world = forgetful(48);
@@ -278,7 +278,7 @@ fn one_honest_node_lets_a_new_client_in_from_a_true_checkpoint() {
     assert_eq!(world.locate(client, ANYWHERE).map(|it| it.head()), Ok(root(&world).head()));
 }
 
-/// Open: journal/bug-one-liar-keeps-an-old-map-out.md.
+/// Open: journal/bugs/one-liar-keeps-an-old-map-out.md.
 #[test]
 #[should_panic(expected = "a ticket of 2 nodes keeps the client out")]
 fn one_honest_node_lets_a_client_with_a_month_old_map_in_from_a_true_checkpoint() {

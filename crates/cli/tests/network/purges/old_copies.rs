@@ -198,7 +198,7 @@ fn nor_does_one_that_has_since_announced_a_notice_itself() -> Result<()> {
     Ok(())
 }
 
-/// Open: journal/bug-old-copy-purges-what-a-purge-spared.md. 0.4.0 counts no revisions, so a backup whose notice it has
+/// Open: journal/bugs/old-copy-purges-what-a-purge-spared.md. 0.4.0 counts no revisions, so a backup whose notice it has
 /// put in place is exactly the folder that would be the newest, had no other copy spared anything.
 #[test]
 #[should_panic(expected = "the backup passes for the newest")]

@@ -162,7 +162,7 @@ fn a_node_that_waits_for_the_newest_list_still_has_the_last_one_left_out() -> Re
     Ok(())
 }
 
-/// Open: journal/bug-rescue-believes-any-journal.md.
+/// Open: journal/bugs/rescue-believes-any-journal.md.
 #[test]
 #[should_panic(expected = "the loser is written as the newest")]
 fn a_forged_journal_chooses_no_version_although_it_is_its_sections_only_one() {

@@ -196,7 +196,7 @@ fn refounded(names: &[Name]) -> (Cast, Section) {
     (cast, order.refounded().unwrap())
 }
 
-/// Open: journal/bug-refounding-drops-versions.md. The deposed elders may give it a version 1 too.
+/// Open: journal/bugs/refounding-drops-versions.md. The deposed elders may give it a version 1 too.
 #[test]
 #[should_panic(expected = "maps@1 can get a second meaning")]
 fn a_name_that_the_order_has_not_heard_of_skips_too() {
@@ -205,7 +205,7 @@ fn a_name_that_the_order_has_not_heard_of_skips_too() {
     assert!(section.is_closed(&cast.network, &first), "maps@1 can get a second meaning");
 }
 
-/// Open: journal/bug-refounding-drops-versions.md.
+/// Open: journal/bugs/refounding-drops-versions.md.
 #[test]
 #[should_panic(expected = "the mark is shed")]
 fn a_state_that_sheds_bans_keeps_its_closed_numbers() {

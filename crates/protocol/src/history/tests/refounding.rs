@@ -164,7 +164,7 @@ fn elders_vote_for_no_merge_whose_permit_a_captured_half_has_spoiled() {
     }
 }
 
-/// Open: journal/bug-refound-after-a-merge.md. An order has the list twice, in its state and in its approval.
+/// Open: journal/bugs/refound-after-a-merge.md. An order has the list twice, in its state and in its approval.
 #[test]
 #[should_panic(expected = "the order after 4000 others does not fit a message")]
 fn an_order_fits_a_message_however_many_came_before_it() {

@@ -110,7 +110,7 @@ fn pasts_after_shrinking() -> (Notices, Past, Past) {
     (word, past, fork)
 }
 
-/// Open: journal/bug-retired-founder.md. This is all that `steward clear-alarm` signs for such a term.
+/// Open: journal/bugs/retired-founder.md. This is all that `steward clear-alarm` signs for such a term.
 #[test]
 #[should_panic(expected = "one key has misled a new map")]
 fn a_later_lone_elder_misleads_no_new_map_once_the_root_has_cleared_its_term() {

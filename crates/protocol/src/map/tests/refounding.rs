@@ -688,7 +688,7 @@ fn a_fork_is_not_forgotten_because_a_merge_past_a_re_founding_raised_the_alarm_f
     }
 }
 
-/// Open: journal/bug-alarm-after-a-merge-and-a-split.md. One map has obeyed the order before the merge, and the
+/// Open: journal/bugs/alarm-after-a-merge-and-a-split.md. One map has obeyed the order before the merge, and the
 /// other hears of it between the merge and the next split.
 #[test]
 #[should_panic(expected = "alarms outlast the conflict: [true, true]")]
@@ -792,7 +792,7 @@ fn no_side_is_absorbed_that_hides_its_last_order() {
     assert!(!past.absorb_honestly(), "a replay stops the merged section");
 }
 
-/// Open: journal/bug-refound-after-a-merge.md. An honest side could have this list.
+/// Open: journal/bugs/refound-after-a-merge.md. An honest side could have this list.
 #[test]
 #[should_panic(expected = "two sections own /10")]
 fn a_merged_section_stops_although_its_captured_side_lists_a_lower_order_for_a_part_of_itself() {

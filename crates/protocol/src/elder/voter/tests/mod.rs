@@ -214,7 +214,7 @@ fn a_lone_elder_repeats_its_vote_once_others_join_its_height() {
     assert!(finishes(&mut council, goal, MINUTE));
 }
 
-/// This test and the next two guard against the fixes that failed in journal/bug-lone-elder-repeats-itself.md.
+/// This test and the next two guard against the fixes that failed in journal/bugs/lone-elder-repeats-itself.md.
 /// If the others had fallen quiet, its vote alone would be too few to wake them.
 #[test]
 fn work_that_only_one_elder_has_is_decided_after_a_long_cut_in_an_empty_height() {

@@ -1,29 +1,0 @@
-# The outside judge excused late answers, and never read S3's versions
-
-An independent check of records found what a stricter checker caught and this judge passed. Each gap now has a rule, and a falsified record in `doctor.py`.
-
-| it allowed | it now demands |
-|---|---|
-| 60 s for a read and 100 s for a write | the promised 20 and 60 s, with 5 s to arrive |
-| failures all through a calm | no failed read after a minute, and no failed upload after two |
-| a `put` that gives up early | its patience, if it says to try again |
-| S3 writes that are in no version | each acknowledged write to a contested key in a version, in order |
-| any times, and copies only of unchanging keys | no older time for changed bytes; copies of contested keys count as reads |
-| failed reads of what was saved just before a blackout | none; the blackout's name is written to until then |
-
-`status` failures were [mended before](bug-stale-census.md). Most scenarios still use small sections and chunks.
-
-| scenario | seed | verdict | falsifications caught |
-|---|---|---|---|
-| `smoke` | 61002 | passed | 183 of 183 |
-| `s3` | 61002 | passed | 19 of 19 |
-| `blackout-55` | 61002 | passed | 4 of 4 |
-| `upkeep` | 9111 | **broke D40** | not run |
-
-All ran on 73618f67, on three cores that other fault runs shared.
-
-**Late answers (open).** In `upkeep`, 3 of 20,355 reads took 30 to 36 s, and 6 of 1,607 uploads 65 to 74 s. All succeeded. Its 66 nodes were starved, and the cause is not traced.
-The thief's `steward withdraw` was twice killed after 100 s, as [once before](restored-tests.md), and then took 39 s. With the steward's warm map it took 3 to 13 s. That is not traced either.
-
-One way to a late upload is built directly: the file and then its bookmark each have a write's minute. If each takes 35 s, the 201 comes after 70 s
-(`a_small_upload_is_answered_within_a_minute_although_each_write_takes_35_s`, which is expected to fail). We do not know that the storm's uploads took that way. The late reads have no test.

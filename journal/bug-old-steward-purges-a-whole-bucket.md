@@ -1,5 +1,0 @@
-# 0.3.0's purge destroyed a whole bucket
-
-**Found** by an independent test of S3. Its `withdraw --written-by` and `purge` found nothing to spare in versions with attributes.
-
-The fix, its test and its cost are in [bug-old-steward-purges-a-buckets-record](bug-old-steward-purges-a-buckets-record.md).

@@ -1,3 +1,0 @@
-# rclone could not seek in a corrected file
-
-**Fixed.** An independent test found it in [the first fix](bug-rclone-joins-two-versions.md#the-attack), which has the cause and the test.
