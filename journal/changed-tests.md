@@ -937,3 +937,4 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 
 | test | change, and why it is as strict or no longer applies | checked by an independent reading |
 |---|---|---|
+| `a_hit_leads_to_its_own_scan_or_else_to_the_text` | Two cases now demand the text and not an image: `Bilder/1.jpg`, which nothing tells from an unrelated `photos/1.jpg`, and `scans/1.png` while `covers/1.jpg` is there too. Three cases are new. | not yet |

@@ -3,17 +3,10 @@
 //! A name is turned into a key of bytes, so the order is total whatever the names are. A listing in
 //! pages needs that, or it would skip entries.
 
+use sectionstore_client::forms::split;
 use sectionstore_client::{FolderEntry, Link, spelling};
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
-
-use crate::content::media::image_rank;
-
-/// Extensions that archives use, and that have no media type.
-const ARCHIVAL: [&str; 14] = [
-    "alto", "dng", "ead", "hocr", "j2k", "marc", "md5", "mets", "mods", "sha1", "sha256", "sha512",
-    "tei", "xmp",
-];
 
 /// Where a name stands in its folder. Only equal names have equal keys.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,23 +44,6 @@ impl SortKey {
         key.extend(spelling::canonical(stem).as_bytes());
         Self { stem: key, extension: extension.to_owned(), spelt: stem.to_owned() }
     }
-}
-
-/// A name's stem, and its extension with the dot. The ends of `scan.017` and `Letter to J.Smith` are none.
-/// It may have two parts, as in `7.alto.xml` and `7.tif.jpg`.
-pub(crate) fn split(name: &str) -> (&str, &str) {
-    let is_archival = |end: &str| ARCHIVAL.iter().any(|known| end.eq_ignore_ascii_case(known));
-    let is_extension = |end: &str| {
-        end.starts_with(|c: char| c.is_ascii_alphabetic())
-            && (is_archival(end) || !mime_guess::from_ext(end).is_empty())
-    };
-    let dot = |name: &str| name.rfind('.').filter(|at| *at > 0 && is_extension(&name[at + 1..]));
-    let Some(last) = dot(name) else { return (name, "") };
-    let is_part = |at: &usize| {
-        let end = &name[at + 1..last];
-        image_rank(&name[..last]).is_some() || is_archival(end) || end.eq_ignore_ascii_case("pdf")
-    };
-    name.split_at(dot(&name[..last]).filter(is_part).unwrap_or(last))
 }
 
 /// In lower case and without accents, however the publisher's system has encoded those.

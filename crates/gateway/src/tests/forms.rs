@@ -12,9 +12,12 @@ async fn a_hit_leads_to_its_own_scan_or_else_to_the_text() {
         ("7.tif.txt", "7.tif.jpg", &["7.tif"]),
         ("7.pdf.txt", "7.jpg", &[]),
         ("1.alto.xml", "1.jpg", &["1.a.jpg"]),
-        ("ocr/1.txt", "scans/1.png", &["covers/1.jpg"]),
+        ("ocr/1.txt", "ocr/1.txt", &["covers/1.jpg", "scans/1.png"]),
+        ("ocr/0001.txt", "access/0001_access.jpg", &["thumbs/0001.jpg"]),
+        ("text/2.txt", "text/2.txt", &["photos/2.jpg"]),
+        ("ocr/1.txt", "ocr/1.txt", &["1.jpg", "images/1.jpg"]),
         ("ocr/1.txt", "jpg/1.jpg", &["images/1.tif"]),
-        ("ocr/1.txt", "Bilder/1.jpg", &[]),
+        ("ocr/1.txt", "ocr/1.txt", &["Bilder/1.jpg"]),
         ("ocr/1.txt", "ocr/1.txt", &["covers/1.jpg", "plates/1.jpg"]),
         ("K\u{f6}ln 1.txt", "Ko\u{308}ln 1.jpg", &[]),
     ] {
@@ -39,8 +42,10 @@ async fn paging_goes_from_scan_to_scan_past_their_texts() {
 }
 
 #[tokio::test]
-async fn a_citation_tells_of_a_corrected_text_wherever_that_lies() {
-    for path in ["scans/2.alto.xml", "scans/ocr/2.txt", "ocr/2.txt"] {
+async fn a_citation_tells_of_a_corrected_text_or_master_wherever_that_lies() {
+    for path in
+        ["scans/2.alto.xml", "scans/ocr/2.txt", "ocr/2.txt", "tif/0002.tif", "Vorlagen/2.tif"]
+    {
         let site = Site::new(8, 64).await;
         let cited = site.rolls(&site.folder(&[("scans/2.jpg", "scan"), (path, "qnay")]).await);
         site.rolls(&site.folder(&[("scans/2.jpg", "scan"), (path, "quay")]).await);
@@ -50,7 +55,7 @@ async fn a_citation_tells_of_a_corrected_text_wherever_that_lies() {
 }
 
 #[tokio::test]
-async fn so_it_does_in_a_large_volume_and_for_each_folder_of_scans() {
+async fn a_citation_tells_of_a_corrected_text_in_a_large_volume_and_for_each_folder_of_scans() {
     let large = Vec::from_iter((0..4200).map(|it| format!("{it:04}.tif")));
     for (scans, path) in
         [(large, "OCR/0000.txt"), (vec!["tif/2.tif".into(), "jpg/2.jpg".into()], "ocr/2.txt")]

@@ -1,15 +1,10 @@
 //! How to cite a page, and whether a later version has something else to say.
 
-use std::collections::BTreeMap;
-
 use axum::http::{HeaderName, header};
 use maud::{Markup, html};
 use sectionstore_client::{CollectionVersion, Error, Link, Reference, Root};
 
-use super::forms::texts_of;
-use super::record::{self, Forms};
-use super::{PageRequest, optional};
-use crate::content::inside::Inside;
+use super::{PageRequest, forms, optional};
 use crate::content::text;
 use crate::names::Start;
 use crate::place::Location;
@@ -41,7 +36,7 @@ impl PageRequest<'_> {
     }
 
     /// What a reader must know of a version that is not the newest, or may not be.
-    pub(super) async fn later_version(&self, forms: Option<&Forms>) -> Markup {
+    pub(super) async fn later_version(&self) -> Markup {
         let Some(version) = self.version else { return html! {} };
         let latest = self.content.shared.names.latest(version.name());
         let Some(later) = latest.version.filter(|later| later.number() > version.number()) else {
@@ -57,7 +52,7 @@ impl PageRequest<'_> {
                 (format!("This {what} has changed since."), true)
             }
             Some(Ok((Link::Folder(_), _))) => ("This folder is the same in it.".to_owned(), true),
-            Some(Ok((_, place))) => (self.compare_forms(forms, &later, &place).await, true),
+            Some(Ok((_, place))) => (self.compare_forms(&later, &place).await, true),
             Some(Err(Problem::Client(Error::NoSuchPath(_)))) => {
                 (format!("This {what} has been moved or removed since."), false)
             }
@@ -77,35 +72,14 @@ impl PageRequest<'_> {
         }
     }
 
-    /// A record is the same only if its other forms are, and its texts in other folders.
-    async fn compare_forms(
-        &self,
-        forms: Option<&Forms>,
-        later: &CollectionVersion,
-        place: &Location,
-    ) -> String {
-        let all = async |forms: Forms, top: Inside| {
-            let texts = texts_of(&top, &place.path).await?;
-            let forms = forms.into_values().map(|it| (it.name, it.link));
-            Ok::<_, Problem>(BTreeMap::from_iter(forms.chain(texts)))
-        };
-        let both = async {
-            let (old, new) =
-                (forms.ok_or(Problem::Late)?.clone(), record::forms(self, later, place).await?);
-            let old = all(old, self.top(&self.place.root, self.version));
-            tokio::try_join!(old, all(new, self.top(&place.root, Some(later))))
-        };
-        let Some((old, new)) = optional(Box::pin(both)).await else {
-            return "Whether this record has changed cannot be told just now.".to_owned();
-        };
-        let differs = old.iter().chain(&new).find(|(key, _)| old.get(*key) != new.get(*key));
-        let Some((key, _)) = differs else { return "This record is the same in it.".to_owned() };
-        let fate = match (old.contains_key(key), new.contains_key(key)) {
-            (true, true) => "replaced",
-            (true, false) => "removed",
-            (false, _) => "added",
-        };
-        format!("This record has changed since: {key} has been {fate}.")
+    /// A record is the same only if its other forms are.
+    async fn compare_forms(&self, later: &CollectionVersion, place: &Location) -> String {
+        let (old, new) =
+            (self.top(&self.place.root, self.version), self.top(&place.root, Some(later)));
+        let said = optional(Box::pin(forms::compare(&old, &new, &place.path))).await;
+        said.unwrap_or_else(|| {
+            "Whether this record has changed cannot be told just now.".to_owned()
+        })
     }
 
     /// What the same path leads to in another version.

@@ -167,7 +167,7 @@ pub(super) async fn page(
         }
         details { summary { "Cite this folder" } (visit.citation()) }
     };
-    Ok(visit.frame("", None, main).await)
+    Ok(visit.frame("", main).await)
 }
 
 fn paragraphs(text: &str) -> Markup {

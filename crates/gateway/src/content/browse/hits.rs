@@ -1,12 +1,12 @@
 //! A folder's `?search=WORDS`: a page of hits, or the same as JSON.
 
 use axum::response::Response;
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::try_join_all;
 use maud::{Markup, html};
 use sectionstore_client::{FolderLink, Reference, escape};
 use serde_json::json;
 
-use super::forms::scan_of;
+use super::forms::scans_of;
 use super::{PageQuery, PageRequest, optional, turn};
 use crate::html::number;
 use crate::place::join;
@@ -64,11 +64,10 @@ async fn find(
         }
     }
     let (has_more, top) = (found.len() > end, visit.top(&visit.place.root, visit.version));
-    let with_scan = async |hit: Candidate| {
-        let scan = optional(scan_of(&top, &join(&visit.place.path, &hit.path))).await;
-        (hit, scan.flatten())
-    };
-    let hits = join_all(found.into_iter().take(end).skip(end - HITS_PER_PAGE).map(with_scan)).await;
+    let found = Vec::from_iter(found.into_iter().take(end).skip(end - HITS_PER_PAGE));
+    let paths = Vec::from_iter(found.iter().map(|hit| join(&visit.place.path, &hit.path)));
+    let mut scans = scans_of(&top, &paths).await;
+    let hits = Vec::from_iter(found.into_iter().zip(paths.iter().map(|it| scans.remove(it))));
     Ok(Hits { hits, has_more, may_lack_some: !candidates.is_complete })
 }
 
@@ -142,7 +141,7 @@ async fn show(visit: &PageRequest<'_>, words: &str, page: usize, found: Hits) ->
             }
         }
     };
-    visit.frame("", None, main).await
+    visit.frame("", main).await
 }
 
 fn marked(snippet: &Snippet) -> Markup {

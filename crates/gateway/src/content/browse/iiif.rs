@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use axum::response::Response;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use sectionstore_client::forms::split;
 use sectionstore_client::{FolderEntry, FolderLink, Link, Reference, escape};
 use serde_json::{Value, json};
 
@@ -14,7 +15,7 @@ use super::PageRequest;
 use crate::content::inside::Inside;
 use crate::content::media;
 use crate::html::number;
-use crate::natural::{SortKey, split};
+use crate::natural::SortKey;
 use crate::problem::Problem;
 use crate::proxy::url;
 

@@ -211,11 +211,10 @@ impl PageRequest<'_> {
     }
 
     /// The whole page. `to_here` is the query with which the folder above lists this entry.
-    /// `forms` are a record's other forms, if they are known.
-    async fn frame(&self, to_here: &str, forms: Option<&record::Forms>, main: Markup) -> Markup {
+    async fn frame(&self, to_here: &str, main: Markup) -> Markup {
         let (title, depth) = (&self.content.shared.title, self.names().count());
         let top = if self.is_in_collection() { "Home" } else { self.top_name() };
-        let later = self.later_version(forms).await;
+        let later = self.later_version().await;
         let above = [top].into_iter().chain(self.names()).take(depth).enumerate();
         let main = html! {
             @if depth > 0 {

@@ -7,13 +7,14 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use maud::{Markup, html};
-use sectionstore_client::{CollectionVersion, FileLink, FolderEntry, Link, Reference, escape};
+use sectionstore_client::forms::split;
+use sectionstore_client::{FileLink, FolderEntry, Link, Reference, escape};
 
 use super::{PageRequest, ROWS, TEXT_BYTES, href, optional, turn};
 use crate::content::media::{self, PICTURES, SNIFF_BYTES};
 use crate::deny::Admitted;
 use crate::html::size;
-use crate::natural::{SortKey, split};
+use crate::natural::SortKey;
 use crate::place::Location;
 use crate::problem::Problem;
 use crate::proxy;
@@ -22,16 +23,7 @@ use crate::proxy;
 const MOST_FORMS: usize = 16;
 
 /// A record's other forms.
-pub(super) type Forms = BTreeMap<SortKey, FolderEntry>;
-
-/// The other forms of the record at `place`, which is in `version`.
-pub(super) async fn forms(
-    visit: &PageRequest<'_>,
-    version: &CollectionVersion,
-    place: &Location,
-) -> Result<Forms, Problem> {
-    Ok(Around::find(visit, Some(version), place).await?.forms)
-}
+type Forms = BTreeMap<SortKey, FolderEntry>;
 
 /// The files around a record, none of which is denied.
 #[derive(Default)]
@@ -44,16 +36,13 @@ struct Around {
 }
 
 impl Around {
-    async fn find(
-        visit: &PageRequest<'_>,
-        version: Option<&CollectionVersion>,
-        place: &Location,
-    ) -> Result<Self, Problem> {
-        let (Location { root, path }, mut around) = (place, Self::default());
+    async fn find(visit: &PageRequest<'_>) -> Result<Self, Problem> {
+        let (Location { root, path }, mut around) = (visit.place, Self::default());
         let (above, name) = path.rsplit_once('/').unwrap_or(("", path));
         let (above, own) =
             (Location { root: root.clone(), path: above.into() }, SortKey::new(name, true));
-        let above = visit.content.shared.deny.admit(version, &above, &visit.content.reader).await?;
+        let above =
+            visit.content.shared.deny.admit(visit.version, &above, &visit.content.reader).await?;
         let Link::Folder(folder) = above.link else { return Ok(around) };
         // The path may be spelt otherwise than the entry.
         let is_before = |entry: &FolderEntry| {
@@ -133,7 +122,7 @@ pub(super) async fn page(visit: &PageRequest<'_>, file: &FileLink) -> Result<Mar
     let named = media::by_name(&visit.place.path);
     // Even where the name gives the type, a record that cannot be read should get a page that says so.
     let wanted = if named.is_none_or(is_text) { TEXT_BYTES } else { SNIFF_BYTES };
-    let around = async { Ok(optional(Around::find(visit, visit.version, visit.place)).await) };
+    let around = async { Ok(optional(Around::find(visit)).await) };
     let (start, around) = tokio::try_join!(visit.start_of(file, wanted), around)?;
     let (is_alone, around) = (around.is_none(), around.unwrap_or_default());
     let mime = media::kind(named, &start);
@@ -181,7 +170,7 @@ pub(super) async fn page(visit: &PageRequest<'_>, file: &FileLink) -> Result<Mar
     };
     let to_here =
         if around.before < ROWS { String::new() } else { format!("?from={}", escape(name)) };
-    Ok(visit.frame(&to_here, (!is_alone).then_some(&around.forms), main).await)
+    Ok(visit.frame(&to_here, main).await)
 }
 
 fn is_text(mime: &str) -> bool {
