@@ -58,3 +58,19 @@ A second attack used a stock from a folder of 0.3.0, in a network of that releas
 address, a port and other /64s of one /48 gained nothing. Forty at once got exactly the 14 that were left, all different. One fault: JSON passes an applicant's control characters on to staff's scripts, so they now become spaces.
 
 The rules are tried in `desk::tests`, and the whole in `desk` of the network and the system tests.
+
+## The node makes its own key
+
+Until 0.6.0 the halves made the node's key, so a copy of the stock could vote as later volunteers, and a restored desk got two of them banned. Now they make the invite's key.
+
+| option | why not |
+|---|---|
+| A queue of nodes' public keys, which the steward signs | Volunteers would wait for the staff. |
+| Ordinary invites in the stock | They are not for one use. A leaked one took its sleeper's place within 15 s, and a third of the nodes sleep each night. |
+| **The invite's key in two halves** | Chosen. Nodes need no new rule, and the words keep their bytes, with the invite's public key in the place of its secret one. |
+
+An invite that names a node is of the earlier kind, so no mark is needed. The node keeps the whole invite in a file, as only a node's key must not outlive its journal. So a lost journal no longer costs the address or the replacement.
+The key with which a node claims its half is the key that it joins with. So the desk can tell a running volunteer from a node that has displaced it, and replaces the invite only in the second case.
+A volunteer can lie about that key, and so have the one replacement while its node runs. It could always have that by stopping the node for a minute.
+
+We had meant to delete the guards against copies of the desk's folder. They stay, as two volunteers with one invite still keep each other out, and earlier stocks still have keys.

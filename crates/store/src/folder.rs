@@ -60,6 +60,9 @@ impl Condition {
 }
 
 impl Store {
+    /// How the name of a file begins in which a node keeps the invite that it has fetched from a desk.
+    pub const INVITE_AFTER: &str = "invite-after-";
+
     /// Sets up `dir` for a node whose key is chosen already, as the founder's is, and vouches for its first start.
     pub fn create(dir: &Path, identity: &Identity) -> Result<Self, StoreError> {
         let network = network_of(&identity.invite)?;

@@ -10,7 +10,7 @@ use std::path::Path;
 use sectionstore_protocol::Address;
 
 use crate::chunks::BAD;
-use crate::{StoreError, journal, mark};
+use crate::{Store, StoreError, journal, mark};
 
 /// What systems put on an empty disk, and the settings that the guide keeps in the folder.
 const HARMLESS: [&str; 8] = [
@@ -71,6 +71,7 @@ fn is_of_a_set_up(name: &str, entry: &DirEntry) -> io::Result<bool> {
             Ok(text.is_ok_and(|text| text.trim().parse::<u64>().is_ok()))
         }
         _ if name.starts_with(".Trash-") || sectionstore_os::names::is_litter(name) => Ok(true),
+        _ if name.starts_with(Store::INVITE_AFTER) => Ok(true),
         _ => Ok(name == "node-key" || name.starts_with(".tmp") || HARMLESS.contains(&name)),
     }
 }

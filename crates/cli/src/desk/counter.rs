@@ -9,12 +9,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use sectionstore_protocol::io::Source;
-use sectionstore_protocol::{Address, Hash, Invite, Network};
+use sectionstore_protocol::{Address, Hash, Network};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::applicants::Applicants;
-use super::claim::{Claim, Half, InviteWord};
+use super::claim::{Claim, Half, Locked};
 use super::news::{News, Standing};
 use super::repeats::Repeats;
 use super::stock::{self, Seat};
@@ -52,6 +52,10 @@ pub enum Refusal {
     NoApplication,
     #[error("That is no whole invite from this desk. Copy all of it, or ask for a new one.")]
     Unknown,
+    #[error(
+        "The desk does not know this invite. If your sectionstore is older than 0.6.0, upgrade it. If not, ask for a new invite."
+    )]
+    Unclaimable,
     #[error(
         "This invite has been used already. If its disk is unplugged, plug it in. If that is lost, the desk's page gives you a new invite."
     )]
@@ -93,7 +97,7 @@ pub struct Visit<'a> {
 #[derive(Clone)]
 pub enum Outcome {
     /// With the time by which it must be used.
-    Invite(Box<InviteWord>, Time),
+    Invite(Box<Claim>, Time),
     /// The secret with which to ask again.
     Waits(Hash),
 }
@@ -105,7 +109,7 @@ struct Issued {
     /// Until its node has stored the key.
     half: Option<Half>,
     expires: Time,
-    /// The first that has asked for the half.
+    /// The key of the first node that has asked for the half.
     machine: Option<Hash>,
     /// From when it can be replaced, unless it has been.
     reissue_from: Option<Time>,
@@ -159,19 +163,21 @@ impl Counter {
         Ok(Applicants::new(&self.dir).if_approved(secret, issue)?.unwrap_or(Outcome::Waits(secret)))
     }
 
-    /// A volunteer whose disk has died, with its `old` invite. It needs no second approval.
-    pub fn reissue(&mut self, visit: &Visit, old: &InviteWord) -> Result<Outcome> {
+    /// A volunteer whose disk has died, or whose address another node has taken, with its `old` invite. It needs no
+    /// second approval.
+    pub fn reissue(&mut self, visit: &Visit, old: &Claim) -> Result<Outcome> {
         let address = old.invite.invitation().address(&self.network);
-        let issued = self.issued(address, old.claim.as_ref().ok_or(Refusal::Unknown)?.proof())?;
+        let issued = self.issued(address, old.proof())?.ok_or(Refusal::Unknown)?;
         // With other terms, a void invite could pass for a live one.
         ensure!(old.invite.invitation().verify(&self.network), Refusal::Unknown);
         ensure!(issued.machine.is_some() || visit.now >= issued.expires, Refusal::Unused);
         ensure!(issued.reissue_from.is_some_and(|from| from <= visit.now), Refusal::Reissued);
+        let own = old.invite.invitation().node.map(|key| Hash(key.0)).or(issued.machine);
         match visit.standing {
-            Standing::Member => bail!(Refusal::Running),
+            Standing::Member(key) if own == Some(Hash(key.0)) => bail!(Refusal::Running),
             Standing::Revoked => bail!(Refusal::Revoked),
             Standing::Unknown => bail!(Refusal::Unchecked),
-            Standing::Absent => {}
+            Standing::Member(_) | Standing::Absent => {}
         }
         self.within_share(visit, |desk| {
             let new = desk.issue(visit, visit.now + BETWEEN_REISSUES)?;
@@ -189,7 +195,7 @@ impl Counter {
         now: Time,
     ) -> Result<Half> {
         set_aside_if_copied(&self.dir)?;
-        let mut issued = self.issued(address, proof)?;
+        let mut issued = self.issued(address, proof)?.ok_or(Refusal::Unclaimable)?;
         ensure!(issued.machine.is_some() || now < issued.expires, Refusal::Expired);
         ensure!(*issued.machine.get_or_insert(machine) == machine, Refusal::Used);
         let half = issued.half.ok_or(Refusal::Used)?;
@@ -200,8 +206,8 @@ impl Counter {
 
     fn issue(&self, Visit { now, url, news, .. }: &Visit, reissue_from: Time) -> Result<Outcome> {
         set_aside_if_copied(&self.dir)?;
-        let address = |invite: &Invite| invite.invitation().address(&self.network);
-        // A file of stock may have been copied here twice, or restored. Two nodes must never share a key.
+        let address = |invite: &Locked| invite.invitation().address(&self.network);
+        // A file of stock may have been copied here twice, or restored. Two nodes must not share an address.
         let is_good = |Seat { invite, .. }: &Seat| {
             ensure!(
                 invite.ticket.genesis == *self.network.genesis(),
@@ -212,10 +218,11 @@ impl Counter {
             Ok(!is_taken
                 && !news.notices.has_revoked(invite.invitation().credential(&self.network)))
         };
-        let Seat { invite, halves: [theirs, ours], expires } =
+        let Seat { mut invite, halves: [theirs, ours], expires } =
             stock::take(&self.dir, *now, is_good)?.ok_or(Refusal::Closed)?;
         stock::mark(&self.dir)?;
-        let claim = Claim { desk: (*url).into(), half: theirs };
+        invite.ticket = news.ticket.clone();
+        let claim = Claim { invite, desk: (*url).into(), half: theirs };
         let issued = Issued {
             proof: claim.proof(),
             half: Some(ours),
@@ -223,9 +230,8 @@ impl Counter {
             machine: None,
             reissue_from: Some(reissue_from),
         };
-        store(&self.path(address(&invite)), &issued)?;
-        let invite = Invite { ticket: news.ticket.clone(), ..invite };
-        Ok(Outcome::Invite(InviteWord { invite, claim: Some(claim) }.into(), issued.expires))
+        store(&self.path(address(&claim.invite)), &issued)?;
+        Ok(Outcome::Invite(claim.into(), issued.expires))
     }
 
     fn within_share(
@@ -244,10 +250,10 @@ impl Counter {
         store(&self.dir.join(VISITS), &self.visits).map(|()| given)
     }
 
-    fn issued(&self, address: Address, proof: Hash) -> Result<Issued> {
+    fn issued(&self, address: Address, proof: Hash) -> Result<Option<Issued>> {
         let is_proved =
             |it: &Issued| subtle::ConstantTimeEq::ct_eq(&it.proof.0[..], &proof.0).into();
-        Ok(load(&self.path(address))?.filter(is_proved).ok_or(Refusal::Unknown)?)
+        Ok(load(&self.path(address))?.filter(is_proved))
     }
 
     fn path(&self, address: Address) -> PathBuf {
@@ -256,7 +262,7 @@ impl Counter {
 }
 
 /// Puts all keys out of reach if `dir` is a copy. The original may have given them out since, and two nodes with one
-/// key get each other banned. An invite whose key is set aside counts as used, and so can be replaced.
+/// invite keep each other out. An invite whose key is set aside counts as used, and so can be replaced.
 fn set_aside_if_copied(dir: &Path) -> Result<()> {
     if !stock::is_copy(dir)? {
         return Ok(());

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use sectionstore_client::Client;
 use sectionstore_protocol::admission::Invitation;
-use sectionstore_protocol::{Address, Notices, Ticket};
+use sectionstore_protocol::{Address, Notices, PublicKey, Ticket};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, timeout};
 use tracing::warn;
@@ -28,7 +28,8 @@ const STANDINGS_AT_ONCE: usize = 4;
 /// What the network says of one invite just now. Older news would do for a node that has joined since.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
-    Member,
+    /// With the key of the node that has its address.
+    Member(PublicKey),
     Revoked,
     Absent,
     /// No quorum has said.
@@ -122,8 +123,8 @@ async fn standing(client: &Client, last: &News, invite: &Invitation) -> Result<S
     let notices = Notices::newest(network, [&section.notices, &last.notices, &given]);
     if notices.has_revoked(invite.credential(network)) {
         return Ok(Standing::Revoked);
-    } else if section.members.contains_key(&address) {
-        return Ok(Standing::Member);
+    } else if let Some(member) = section.members.get(&address) {
+        return Ok(Standing::Member(member.key));
     }
     ensure!(is_confirmed, "its section has no quorum");
     ensure!(notices.has_revocations(), "no node gives the lists of what is revoked");

@@ -4,7 +4,7 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 use sectionstore_protocol::Hash;
 
 use super::applicants::{self, MOST_CHARS};
-use super::claim::InviteWord;
+use super::claim::Claim;
 use super::{Time, repeats};
 
 const STYLE: &str = concat!(
@@ -59,7 +59,7 @@ fn mark(once: Hash) -> Markup {
     html! { input type="hidden" name=(repeats::FIELD) value=(once); }
 }
 
-pub fn invite(word: &InviteWord, expires: Time) -> Markup {
+pub fn invite(word: &Claim, expires: Time) -> Markup {
     let expires = jiff::Timestamp::from_second(expires).unwrap_or_default();
     html! {
         p.well role="status" { "Here is your invite. It is shown only this once." }

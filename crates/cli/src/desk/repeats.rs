@@ -37,7 +37,7 @@ impl Repeats {
     /// Forgets the invite whose claim has this `proof`.
     pub fn forget(&mut self, proof: Hash) {
         self.0.retain(|(.., outcome)| match outcome {
-            Outcome::Invite(word, _) => word.claim.as_ref().is_none_or(|it| it.proof() != proof),
+            Outcome::Invite(word, _) => word.proof() != proof,
             Outcome::Waits(_) => true,
         });
     }

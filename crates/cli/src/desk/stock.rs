@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use sectionstore_os::{FileId, file_id};
-use sectionstore_protocol::{Hash, Invite, codec};
+use sectionstore_protocol::{Hash, codec};
 use serde::{Deserialize, Serialize};
 
-use super::claim::Half;
+use super::claim::{Half, Locked};
 use super::counter::load;
 use super::{Time, now};
 use crate::console::note;
@@ -25,10 +25,10 @@ const WORD: &str = "stock";
 const SEATS_IN_A_FILE: usize = 250;
 const SWEEP_EVERY: Duration = Duration::from_secs(3600);
 
-/// An invite that names its node, with both halves of that node's key.
+/// An invite, with both halves of its key.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Seat {
-    pub invite: Invite,
+    pub invite: Locked,
     pub halves: [Half; 2],
     pub expires: Time,
 }

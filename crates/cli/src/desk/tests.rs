@@ -4,14 +4,15 @@ use std::collections::BTreeSet;
 use std::net::IpAddr;
 
 use anyhow::Result;
+use sectionstore_protocol::admission::Invitation;
 use sectionstore_protocol::io::Source;
 use sectionstore_protocol::notice::List;
 use sectionstore_protocol::testing::{Cast, key};
-use sectionstore_protocol::{Address, Hash, Invite, Params};
+use sectionstore_protocol::{Address, Hash, Invite, Params, PublicKey, SecretKey, Zone, codec};
 use tempfile::TempDir;
 
 use super::applicants::{self, Applicants};
-use super::claim::{Half, InviteWord, node_key};
+use super::claim::{Claim, Half, InviteWord, Locked, invite_key};
 use super::counter::{Counter, Outcome, Refusal, Rules, Visit};
 use super::news::{News, Standing};
 use super::stock::{self, Seat};
@@ -33,10 +34,7 @@ impl Desk {
         let (dir, cast) = (TempDir::new().unwrap(), Cast::new(Params::default()));
         let seats = Vec::from_iter((1..=10).map(|number| {
             let halves = [0, 1].map(|half| Hash::of("half", &(number, half)));
-            let (own, node) = (key("invite", number), Some(node_key(&halves).public()));
-            let invite =
-                Invite::issue_for(&cast.network, cast.steward(), cast.ticket(), own, None, node);
-            Seat { invite, halves, expires: 60 * DAY }
+            Seat { invite: locked(&cast, &halves), halves, expires: 60 * DAY }
         }));
         stock::add(dir.path(), &seats).unwrap();
         Self {
@@ -63,27 +61,40 @@ impl Desk {
         ask(&mut counter, &visit).map_err(|error| error.downcast().unwrap())
     }
 
-    fn enrol(&self, from: &str) -> Result<InviteWord, Refusal> {
+    fn enrol(&self, from: &str) -> Result<Claim, Refusal> {
         self.ask(from, |counter, visit| counter.enrol(visit, "")).map(word)
     }
 
-    fn reissue(&self, old: &InviteWord) -> Result<InviteWord, Refusal> {
+    fn reissue(&self, old: &Claim) -> Result<Claim, Refusal> {
         self.ask("192.0.2.99", |counter, visit| counter.reissue(visit, old)).map(word)
     }
 
-    fn claim(&self, word: &InviteWord, machine: u8, is_done: bool) -> Result<Half, Refusal> {
-        let invite = (self.address(&word.invite), word.claim.as_ref().unwrap().proof());
+    fn claim(&self, word: &Claim, machine: u8, is_done: bool) -> Result<Half, Refusal> {
+        let invite = (self.address(&word.invite), word.proof());
         self.ask("", |counter, visit| {
             counter.claim(invite, Hash([machine; 32]), is_done, visit.now)
         })
     }
 
-    fn address(&self, invite: &Invite) -> Address {
+    fn address(&self, invite: &Locked) -> Address {
         invite.invitation().address(&self.cast.network)
     }
 }
 
-fn word(outcome: Outcome) -> InviteWord {
+fn locked(cast: &Cast, halves: &[Half; 2]) -> Locked {
+    let key = invite_key(halves);
+    Locked::new(Invite::issue(&cast.network, cast.steward(), cast.ticket(), key, None))
+}
+
+/// As 0.4.0 and 0.5.0 have drawn them: the halves make the node's key.
+fn of_earlier_stock(cast: &Cast, halves: &[Half; 2]) -> Locked {
+    let node = Some(SecretKey::from(Hash::of("node key", halves).0).public());
+    let own = key("invite", 1);
+    let invite = Invite::issue_for(&cast.network, cast.steward(), cast.ticket(), own, None, node);
+    codec::decode(&codec::encode(&invite)).unwrap()
+}
+
+fn word(outcome: Outcome) -> Claim {
     let Outcome::Invite(word, _) = outcome else { panic!("it waits") };
     word.to_string().parse().unwrap()
 }
@@ -137,16 +148,16 @@ fn only_the_first_machine_gets_the_key_and_then_the_desk_forgets_it() {
     let desk = Desk::new(false);
     let mut word = desk.enrol("192.0.2.1").unwrap();
     let half = desk.claim(&word, 1, false).unwrap();
-    assert_eq!(
-        Some(node_key(&[word.claim.as_ref().unwrap().half, half]).public()),
-        word.invite.node
-    );
+    let (whole, _) = word.invite.unlock(&[word.half, half]).unwrap();
+    assert_eq!(whole.invitation(), word.invite.invitation());
+    assert!(word.invite.unlock(&[half, word.half]).is_none());
+    assert!(!codec::encode(&word).windows(32).any(|it| it == codec::encode(&whole.key)));
     assert_eq!(desk.claim(&word, 2, true), Err(Refusal::Used));
     assert_eq!(desk.claim(&word, 1, true), Ok(half));
     assert_eq!(desk.claim(&word, 1, false), Err(Refusal::Used));
 
     word.invite = desk.enrol("192.0.2.1").unwrap().invite;
-    assert_eq!(desk.claim(&word, 1, false), Err(Refusal::Unknown));
+    assert_eq!(desk.claim(&word, 1, false), Err(Refusal::Unclaimable));
 }
 
 #[test]
@@ -156,7 +167,7 @@ fn a_dead_nodes_invite_is_replaced_once_and_its_replacement_only_after_a_month()
     assert_eq!(desk.reissue(&first).err(), Some(Refusal::Unused));
     desk.claim(&first, 1, true).unwrap();
     for (standing, refusal) in [
-        (Standing::Member, Refusal::Running),
+        (Standing::Member(PublicKey([1; 32])), Refusal::Running),
         (Standing::Revoked, Refusal::Revoked),
         (Standing::Unknown, Refusal::Unchecked),
     ] {
@@ -165,7 +176,8 @@ fn a_dead_nodes_invite_is_replaced_once_and_its_replacement_only_after_a_month()
     }
     (desk.needs_approval, desk.standing) = (true, Standing::Absent);
     let mut altered = first.clone();
-    altered.invite.node = None;
+    let terms = Invitation { zone: Zone::labelled("north").ok(), ..first.invite.invitation() };
+    altered.invite = codec::decode(&codec::encode(&(&first.invite.ticket, terms))).unwrap();
     assert_eq!(desk.reissue(&altered).err(), Some(Refusal::Unknown));
     let second = desk.reissue(&first).unwrap();
     desk.claim(&second, 2, true).unwrap();
@@ -207,7 +219,7 @@ fn mutants_of_forms_get_an_answer_or_a_refusal() {
     let mut desk = Desk::new(false);
     let word = desk.enrol("192.0.2.1").unwrap();
     desk.needs_approval = true;
-    let (claim, proof) = (desk.address(&word.invite), word.claim.as_ref().unwrap().proof());
+    let (claim, proof) = (desk.address(&word.invite), word.proof());
     let forms = [
         format!("claim={claim}&proof={proof}&machine={proof}"),
         format!("old=It was:\n{word}. Thanks"),
@@ -221,17 +233,32 @@ fn mutants_of_forms_get_an_answer_or_a_refusal() {
         // `ask` panics on any error that is no refusal.
         let answer =
             desk.ask("192.0.2.1", |counter, visit| super::web::decide(counter, visit, &fields));
-        answer.err() != Some(Refusal::Unknown)
+        !matches!(answer, Err(Refusal::Unknown | Refusal::Unclaimable))
     });
 }
 
 #[test]
-#[should_panic(expected = "the stock has the key")]
-fn a_thief_of_the_stock_cannot_vote_as_a_volunteer_who_enrols_later() {
-    let desk = Desk::new(false);
-    let node = desk.enrol("192.0.2.1").unwrap().invite.node;
-    let is_known = desk.seats.iter().any(|seat| Some(node_key(&seat.halves).public()) == node);
-    assert!(!is_known, "the stock has the key");
+fn a_volunteer_whose_address_another_node_has_taken_gets_one_replacement() {
+    let mut desk = Desk::new(false);
+    let word = desk.enrol("192.0.2.1").unwrap();
+    desk.claim(&word, 1, true).unwrap();
+    desk.standing = Standing::Member(PublicKey([2; 32]));
+    desk.reissue(&word).unwrap();
+    assert_eq!(desk.reissue(&word).err(), Some(Refusal::Reissued));
+}
+
+#[test]
+fn an_earlier_stock_gives_the_key_that_its_invite_names_and_replaces_no_running_node() {
+    let (mut desk, halves) = (Desk::new(false), [Hash([1; 32]), Hash([2; 32])]);
+    let invite = of_earlier_stock(&desk.cast, &halves);
+    desk.dir = TempDir::new().unwrap();
+    stock::add(desk.dir.path(), &[Seat { invite, halves, expires: DAY }]).unwrap();
+    let word = desk.enrol("192.0.2.1").unwrap();
+    let half = desk.claim(&word, 1, true).unwrap();
+    let (whole, node) = word.invite.unlock(&[word.half, half]).unwrap();
+    assert!(whole.invitation().verify(&desk.cast.network));
+    desk.standing = Standing::Member(node.unwrap().public());
+    assert_eq!(desk.reissue(&word).err(), Some(Refusal::Running));
 }
 
 /// A copy of the desk's folder, by `cp` with these `flags`.
@@ -256,13 +283,25 @@ fn a_copy_gives_no_key_that_the_original_may_have_given_and_replaces_that_invite
     }
 }
 
-#[test]
-#[should_panic(expected = "two volunteers have one key")]
-fn a_copy_from_before_the_first_start_gives_no_key_of_a_node_that_its_section_has_forgotten() {
-    let mut desk = Desk::new(false);
-    let copy = copy_of(&desk, "-aT");
-    let first = desk.claim(&desk.enrol("192.0.2.1").unwrap(), 1, true);
-    desk.dir = copy;
-    let second = desk.enrol("192.0.2.2").and_then(|word| desk.claim(&word, 2, true));
-    assert_ne!(first, second, "two volunteers have one key");
+mod formats {
+    use super::*;
+
+    #[test]
+    fn a_desks_stock_and_invites_keep_their_bytes() {
+        let (cast, halves) = (Cast::new(Params::default()), [Hash([1; 32]), Hash([2; 32])]);
+        let lines = [of_earlier_stock(&cast, &halves), locked(&cast, &halves)].map(|invite| {
+            let (dir, seat) =
+                (TempDir::new().unwrap(), Seat { invite, halves, expires: 1_800_000_000 });
+            stock::add(dir.path(), std::slice::from_ref(&seat)).unwrap();
+            let file = stock::list(&dir.path().join(stock::FOLDER)).unwrap().remove(0);
+            let desk = "https://archive.example/join".into();
+            let word = Claim { invite: seat.invite, desk, half: halves[0] }.to_string();
+            let Ok(InviteWord::OfDesk(claim)) = word.parse() else { panic!("it is not a desk's") };
+            assert_eq!(claim.to_string(), word);
+            let stock = crate::words::read(&file).unwrap();
+            [("stock", stock), ("invite", word), ("proof", claim.proof().to_string())]
+        });
+        let lines = lines.into_iter().flatten().map(|(remark, line)| (remark.into(), line));
+        sectionstore_fixtures::assert_lines("desk-words", lines);
+    }
 }

@@ -5,7 +5,7 @@
 //! | none, or `who` | an invite, or a place among the applicants |
 //! | `application` | an applicant's invite |
 //! | `old` | an invite in the place of that one |
-//! | `claim`, `proof`, `machine` | the desk's half of a node's key |
+//! | `claim`, `proof`, `machine` | the desk's half of an invite's key |
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -26,7 +26,7 @@ use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use tracing::{error, warn};
 
-use super::claim::InviteWord;
+use super::claim::Claim;
 use super::counter::{Counter, Outcome, Refusal, Rules, Visit};
 use super::news::{Standing, Watcher};
 use super::{now, page, repeats};
@@ -170,7 +170,7 @@ pub(super) fn decide(counter: &mut Counter, visit: &Visit, fields: &Fields) -> R
     })
 }
 
-fn old_invite(fields: &Fields) -> Result<InviteWord> {
+fn old_invite(fields: &Fields) -> Result<Claim> {
     Ok(fields.get("old").and_then(|old| words::find("invite", old).ok()).ok_or(Refusal::Unknown)?)
 }
 
@@ -179,7 +179,9 @@ fn refuse(error: &anyhow::Error) -> Answer {
     let status = match refusal {
         Some(Refusal::Closed | Refusal::Crowded) => StatusCode::SERVICE_UNAVAILABLE,
         Some(Refusal::TooMany) => StatusCode::TOO_MANY_REQUESTS,
-        Some(Refusal::Nameless | Refusal::Unknown) => StatusCode::BAD_REQUEST,
+        Some(Refusal::Nameless | Refusal::Unknown | Refusal::Unclaimable) => {
+            StatusCode::BAD_REQUEST
+        }
         Some(Refusal::NoApplication) => StatusCode::NOT_FOUND,
         Some(Refusal::Misdirected) => StatusCode::FORBIDDEN,
         Some(_) => StatusCode::CONFLICT,

@@ -11,9 +11,10 @@ use super::folder::{Steward, StewardDir};
 use super::ledger::{self, Issued};
 use crate::access::Access;
 use crate::console::{Console, count, note, program, quoted};
+use crate::desk;
+use crate::desk::claim::{Locked, invite_key};
 use crate::desk::stock::{self, Seat};
-use crate::desk::{self, claim};
-use crate::secret::{self, entropy, fresh_key};
+use crate::secret::{self, entropy};
 
 /// The usual quota is one invite for so many members. That is 2%, and at 5% liars capture a section of 43
 /// elders less than once a century: see journal/desk.md.
@@ -93,13 +94,13 @@ impl Steward {
         let expires = desk::now() + desk::Time::from(days) * desk::DAY;
         let draw = |_| {
             let halves = [Hash(entropy()?), Hash(entropy()?)];
-            let node = Some(claim::node_key(&halves).public());
-            let invite = Invite::issue_for(network, key, ticket.clone(), fresh_key()?, None, node);
-            Ok(Seat { invite, halves, expires })
+            let invite = Invite::issue(network, key, ticket.clone(), invite_key(&halves), None);
+            Ok(Seat { invite: Locked::new(invite), halves, expires })
         };
         let seats = (0..quota).map(draw).collect::<Result<Vec<_>>>()?;
-        let lines =
-            seats.iter().map(|seat| Issued::of_invite(network, &seat.invite, Some(label.into())));
+        let lines = seats.iter().map(|seat| {
+            Issued::of_invitation(network, &seat.invite.invitation(), Some(label.into()))
+        });
         self.record(&Vec::from_iter(lines))?;
         stock::add(dir, &seats)
     }

@@ -1,39 +1,20 @@
-//! The words that a steward makes for a desk and for an offline root key, against their fixtures.
+//! The words that a steward makes for an offline root key, against their fixtures.
 
 use sectionstore_fixtures::assert_lines;
 use sectionstore_protocol::notice::{List, RoleKey, RootNotice};
 use sectionstore_protocol::testing::{Cast, key};
-use sectionstore_protocol::{Hash, Invite, Notices, Params, codec};
+use sectionstore_protocol::{Notices, Params, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::replace::{NEXT_WORD, NextKeys};
 use super::steps::{Draft, GATHERED, SIGNED};
-use crate::desk::claim::{Claim, InviteWord, node_key};
-use crate::desk::stock::{self, Seat};
 
 /// A fixture's line for `value`, which must be read back.
 fn line<T: Serialize + DeserializeOwned>(kind: &'static str, value: &T) -> (String, String) {
     let word = codec::to_word(kind, value);
     assert_eq!(codec::to_word(kind, &codec::from_word::<T>(kind, &word).unwrap()), word);
     (kind.into(), word)
-}
-
-#[test]
-fn a_desks_stock_and_invites_keep_their_bytes() {
-    let (dir, cast) = (tempfile::tempdir().unwrap(), Cast::new(Params::default()));
-    let halves = [Hash([1; 32]), Hash([2; 32])];
-    let (own, node) = (key("invite", 1), Some(node_key(&halves).public()));
-    let invite = Invite::issue_for(&cast.network, cast.steward(), cast.ticket(), own, None, node);
-    stock::add(dir.path(), &[Seat { invite: invite.clone(), halves, expires: 1_800_000_000 }])
-        .unwrap();
-    let file = stock::list(&dir.path().join(stock::FOLDER)).unwrap().remove(0);
-    let claim = Claim { desk: "https://archive.example/join".into(), half: halves[0] };
-    let proof = claim.proof().to_string();
-    let word = InviteWord { invite, claim: Some(claim) }.to_string();
-    assert_eq!(word.parse::<InviteWord>().unwrap().to_string(), word);
-    let lines = [("stock", crate::words::read(&file).unwrap()), ("invite", word), ("proof", proof)];
-    assert_lines("desk-words", lines.map(|(remark, line)| (remark.into(), line)));
 }
 
 #[test]

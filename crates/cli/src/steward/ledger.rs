@@ -16,6 +16,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use sectionstore_client::spelling;
 use sectionstore_client::text::{self, NOT_UTF8, UNDECODED};
+use sectionstore_protocol::admission::Invitation;
 use sectionstore_protocol::notice::{Credential, Item};
 use sectionstore_protocol::{Address, Grant, Invite, Network, Zone};
 use serde::{Deserialize, Serialize};
@@ -61,9 +62,13 @@ pub struct Issued {
 
 impl Issued {
     pub fn of_invite(network: &Network, invite: &Invite, label: Option<String>) -> Self {
+        Self::of_invitation(network, &invite.invitation(), label)
+    }
+
+    pub fn of_invitation(network: &Network, invite: &Invitation, label: Option<String>) -> Self {
         Self {
             kind: "invite".into(),
-            id: invite.invitation().address(network).to_string(),
+            id: invite.address(network).to_string(),
             label,
             zone: invite.zone.map(|zone| zone.to_string()),
             node: invite.node.map(|node| node.to_string()),
@@ -297,9 +302,9 @@ fn find(ledger: &[Issued], network: &Network, given: &str) -> Result<Vec<Issued>
         ensure!(!has_both, "that has both a grant and an invite: give one at a time");
         ensure!(grant.verify(network), "that grant {foreign}");
         Issued::of_grant(&grant, None)
-    } else if let Ok(InviteWord { invite, .. }) = words::parse("invite", given) {
+    } else if let Ok(invite) = words::parse::<InviteWord>("invite", given) {
         ensure!(invite.invitation().verify(network), "that invite {foreign}");
-        Issued::of_invite(network, &invite, None)
+        Issued::of_invitation(network, &invite.invitation(), None)
     } else if Path::new(given).exists() {
         bail!("{given} must have just one invite or grant in it, and all of that one");
     } else {

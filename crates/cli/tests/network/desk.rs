@@ -118,6 +118,11 @@ fn a_lost_journal_is_mended_with_the_same_invite_but_a_revoked_or_running_nodes_
     await_adults(&shell, &ticket, 7)?;
     drop(ada);
     await_adults(&shell, &ticket, 6)?;
+    shell.script("rm ada/journal.redb ada/invite-after-*")?;
+    let ada = shell.spawn("node --dir ada --invite ada.invite", "replaced.log");
+    await_adults(&shell, &ticket, 7)?;
+    drop(ada);
+    await_adults(&shell, &ticket, 6)?;
     let _ada = shell.spawn("node --dir ada --invite ada.invite", "again.log");
     await_adults(&shell, &ticket, 7)?;
 
@@ -185,5 +190,42 @@ fn a_copy_from_before_the_desks_first_start_skips_the_seat_of_a_node_that_is_off
     await_adults(&shell, &ticket, 5)?;
     let restored = shell.spawn("desk --dir backup --listen 127.0.0.1:0", "restored.log");
     assert_eq!(post(&shell, &restored.says("http://")?, "")?.0, 503);
+    Ok(())
+}
+
+/// A thief's copy of the stock serves as well as an image of the desk's disk.
+#[test]
+fn a_copy_of_the_stock_has_no_volunteers_key_and_a_displaced_volunteer_gets_a_new_invite()
+-> Result<()> {
+    let network = start("--nodes 5 --elders 4 --gateways 0");
+    let (shell, ticket) = (Shell::of(&network), network.dev()?.ticket);
+    let stock = format!("steward desk desk --quota 1 --dir {}/steward", network.dir().display());
+    shell.run(&stock)?;
+    shell.script("cp -a desk copy")?;
+    let desks = ["desk", "copy"].map(|dir| {
+        shell.spawn(&format!("desk --dir {dir} --listen 127.0.0.1:0"), &format!("{dir}.log"))
+    });
+    let urls = [desks[0].says("http://")?, desks[1].says("http://")?];
+    let words = [invite(&shell, &urls[0], "")?, invite(&shell, &urls[1], "")?];
+    let keys = [shell.run("node key --dir ada")?, shell.run("node key --dir eve")?];
+    assert_ne!(keys[0], keys[1]);
+
+    let ada = join(&shell, "ada", &words[0]);
+    await_adults(&shell, &ticket, 6)?;
+    shell.run(&stock)?;
+    let replace = "--data-urlencode old@ada.invite";
+    wait_until("the desk to see the node", || {
+        Ok(post(&shell, &urls[0], replace)?.1.to_string().contains("still a member"))
+    })?;
+    let eve = join(&shell, "eve", &words[1]);
+    eve.says("in use by another node")?;
+    drop(ada);
+    wait_until("the other node to take the address", || {
+        Ok(shell.json("node status --dir eve")?["standing"] == "Adult")
+    })?;
+    let new = wait_for("a new invite", || invite(&shell, &urls[0], replace))?;
+    shell.refuses(&format!("node --dir ada --invite {new}"), "choose another folder");
+    let _ada = join(&shell, "anew", &new);
+    await_adults(&shell, &ticket, 7)?;
     Ok(())
 }
