@@ -228,16 +228,18 @@ impl Client {
 
     /// Saves files and folders, if `grant` is from this network's steward. Once this client has heard
     /// that it is revoked, as by [`Self::fetch_notices`], nothing is acknowledged.
+    ///
+    /// Each link that it gives has a bookmark, so takedowns of other records spare it. Use [`Publisher::draft`] for
+    /// what is to go into a version.
     pub fn publisher(&self, grant: Grant) -> Result<Publisher, Error> {
         if !grant.verify(&self.network) {
             return Err(Error::ForeignGrant);
         }
         self.publishing.set(grant.clone());
-        Ok(Publisher::new(Arc::new(StampingClient {
-            client: self.clone(),
-            grant,
-            survey: Default::default(),
-        })))
+        let sink = StampingClient { client: self.clone(), grant, survey: Default::default() };
+        let mut publisher = Publisher::new(Arc::new(sink));
+        publisher.saves_records = true;
+        Ok(publisher)
     }
 
     /// Saves one chunk, and gives the proof of it. See [`WriteOptions`] for `ask_first`.

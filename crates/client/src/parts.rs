@@ -65,6 +65,7 @@ impl Publisher {
             bytes -= own;
         }
         let file = builder.finish(&mut emit)?;
-        self.put_chunks(manifests).await.map(|()| Link::File(file))
+        self.put_chunks(manifests).await?;
+        self.finish(Link::File(file)).await
     }
 }

@@ -343,12 +343,23 @@ impl Client {
         previous: Option<&CollectionVersion>,
         edit: &Edit,
     ) -> Result<CollectionVersion, Error> {
-        self.ensure_adds_nothing_purged(writer.1, previous, edit).await?;
         self.decide(self.save_version(writer, previous, edit).await?).await
     }
 
     /// The first half of [`Self::publish`], which may wait for as long as the publisher's patience lasts.
     pub async fn save_version(
+        &self,
+        writer: (&Grant, &Publisher),
+        previous: Option<&CollectionVersion>,
+        edit: &Edit,
+    ) -> Result<StampedVersion, Error> {
+        self.ensure_adds_nothing_purged(writer.1, previous, edit).await?;
+        self.save_version_unchecked(writer, previous, edit).await
+    }
+
+    /// The same for a caller that has itself seen to it that `edit` brings in no purged chunk, or that means to, as
+    /// when an earlier version is restored. Readers get an error for each file with such a chunk.
+    pub async fn save_version_unchecked(
         &self,
         (grant, publisher): (&Grant, &Publisher),
         previous: Option<&CollectionVersion>,

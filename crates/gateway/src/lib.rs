@@ -77,7 +77,7 @@ pub async fn serve(
 ) -> Result<(), Error> {
     let uploader = match &config.uploads {
         Some(Uploads { token, grant, notes }) => {
-            let publisher = client.publisher(grant.clone())?;
+            let publisher = client.publisher(grant.clone())?.draft();
             Some(Uploader::new(publisher, token, config.buffer_mib).noting(notes.clone()))
         }
         None => None,

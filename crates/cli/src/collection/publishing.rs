@@ -55,7 +55,7 @@ pub struct Publishing {
 impl Publishing {
     pub async fn publisher(&self, client: &Client, grant: Grant) -> Result<Publisher> {
         let tell = |wait| console::above_progress(|| note(wait));
-        let (publisher, began) = (client.publisher(grant)?, Instant::now());
+        let (publisher, began) = (client.publisher(grant)?.draft(), Instant::now());
         let client = patient(client, Duration::from_secs(self.patience));
         let takedowns = loop {
             match client.fresh_takedowns().await {
@@ -207,7 +207,8 @@ impl Publishing {
             change.ensure_safe_from_purges(&with_pages, (&publisher, &now), found).await?;
             // The pages that the edit has made can be withdrawn too, as those of an earlier version.
             publisher = publisher.refusing(now);
-            let saved = client.save_version((grant, &publisher), newest.as_ref(), edit).await?;
+            let saved =
+                client.save_version_unchecked((grant, &publisher), newest.as_ref(), edit).await?;
             // Checking and saving can take long enough for a withdrawal and a purge.
             let now = client.await_takedowns(&publisher).await.context("not published")?;
             if publisher.unaware_of(&now).next().is_some() {

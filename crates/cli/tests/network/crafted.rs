@@ -12,7 +12,8 @@ pub fn publish(network: &Network, grant: &str, name: &str, link: &Link) -> Resul
         let previous = client.newest(&name.parse::<Name>()?).await?;
         let (publisher, edit) =
             (client.publisher(grant.clone())?, Edit::new(&client.reader(), Some(link)));
-        let saved = client.save_version((&grant, &publisher), previous.as_ref(), &edit).await?;
+        let saved =
+            client.save_version_unchecked((&grant, &publisher), previous.as_ref(), &edit).await?;
         client.decide(saved).await?;
         Ok(())
     })

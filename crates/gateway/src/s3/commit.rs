@@ -85,7 +85,7 @@ impl Writer {
         grant: Grant,
     ) -> Result<(Name, Self), Error> {
         let name = grant.name().ok_or(Error::NamelessGrant)?.clone();
-        let publisher = client.publisher(grant.clone())?.with_patience(PATIENCE, |_| {});
+        let publisher = client.publisher(grant.clone())?.draft().with_patience(PATIENCE, |_| {});
         let committer = Committer {
             shared: shared.clone(),
             client: client.clone(),
@@ -236,7 +236,8 @@ impl Committer {
         let Some(edit) = draft.finish().await? else { return Ok(Some(answers)) };
         outwait(jobs.iter_mut().map(|job| &mut job.outwaited).zip(&answers)).await;
         let publisher = self.publisher.clone().refusing(takedowns.clone());
-        let saved = self.client.save_version((&self.grant, &publisher), base, &edit).await?;
+        let saved =
+            self.client.save_version_unchecked((&self.grant, &publisher), base, &edit).await?;
         // Saving can take long enough for a withdrawal and a purge.
         if deny.current_takedowns().await? != takedowns {
             return Ok(None);

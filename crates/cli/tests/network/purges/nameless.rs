@@ -21,7 +21,7 @@ impl Archive {
         let dev = self.network.dev()?;
         tokio::runtime::Runtime::new()?.block_on(async {
             let client = Client::connect(&dev.ticket.parse()?, None).await?;
-            let publisher = client.publisher(dev.grant.parse::<Grant>()?)?;
+            let publisher = client.publisher(dev.grant.parse::<Grant>()?)?.draft();
             let link = publisher.put(&self.shell.path(path), |_| {}).await?;
             client.close().await;
             Ok(link.to_string())

@@ -33,25 +33,15 @@ fn no_version_names_a_purged_chunk() -> Result<()> {
         for edit in [file, folder, start_from(Some(sample.link()))] {
             let published = client.publish((&grant, &publisher), None, &edit).await;
             assert!(matches!(published, Err(Error::TakenDown(_))), "it is published");
+            let saved = client.save_version((&grant, &publisher), None, &edit).await;
+            assert!(matches!(saved, Err(Error::TakenDown(_))), "its version is saved");
         }
 
         // The collection that had the file can still change.
         let (mut edit, publisher) =
-            (start_from(Some(sample.link())), client.publisher(samples.clone())?);
+            (start_from(Some(sample.link())), client.publisher(samples.clone())?.draft());
         edit.set("note", Some(publisher.put_stream(&b"note"[..]).await?)).await?;
         client.publish((&samples, &publisher), Some(&sample), &edit).await?;
         Ok(())
     })
-}
-
-/// Nodes never look into a version's link, and a publisher's own program need not.
-#[test]
-#[should_panic(expected = "it is published")]
-fn nor_does_one_of_a_program_that_leaves_out_the_check() {
-    let (network, _, grant) = with_a_purged_file().unwrap();
-    let sample =
-        with_client(&network, async |client| Ok(client.newest(&"sample".parse()?).await?));
-    let sample = sample.unwrap().unwrap();
-    crate::crafted::publish(&network, &grant.to_string(), "own", sample.link())
-        .expect_err("it is published");
 }

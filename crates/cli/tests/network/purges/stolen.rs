@@ -103,7 +103,7 @@ fn publish_in_1970(network: &Network, grant: &str, link: &Link) -> Result<()> {
         let record = client.read(newest.context("no version")?.address(), None, 0).await?;
         let (previous, link) = (codec::decode(&record)?, codec::encode(link).into());
         let next = grant.version(client.network(), Some(&previous), link, 0).context("no name")?;
-        client.publisher(grant)?.put_stream(&next.version.encode()[..]).await?;
+        client.publisher(grant)?.draft().put_stream(&next.version.encode()[..]).await?;
         client.decide(next).await?;
         Ok(())
     })
