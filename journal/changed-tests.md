@@ -940,3 +940,6 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `a_hit_leads_to_its_own_scan_or_else_to_the_text` | Two cases now demand the text and not an image: `Bilder/1.jpg`, which nothing tells from an unrelated `photos/1.jpg`, and `scans/1.png` while `covers/1.jpg` is there too. Three cases are new. | not yet |
 | `a_thief_of_the_stock_cannot_vote_as_a_volunteer_who_enrols_later`, `a_copy_from_before_the_first_start_gives_no_key_of_a_node_that_its_section_has_forgotten` | Both were expected failures that looked for a node's key in the desk's halves, which no longer make one. `a_copy_of_the_stock_has_no_volunteers_key_and_a_displaced_volunteer_gets_a_new_invite` joins two real nodes from two copies of one stock. | not yet |
 | `nor_does_one_of_a_program_that_leaves_out_the_check` | An expected failure. `no_version_names_a_purged_chunk` now demands the refusal of `save_version` too, for all three edits. | not yet |
+| `an_unlisted_file_of_three_chunks_is_rescued_whole_without_its_link`, `a_folder_without_its_journal_gives_no_withdrawn_file` | Expected failures on a folder of 0.3.0, which lacks the facts. Each is now a passing test of a folder that today's library and nodes have left. | not yet |
+| `one_journal_does_not_outvote_two_on_which_version_has_won`, `journals_that_are_evenly_split_fail_the_rescue_until_another_is_given` | Their journals now have certified states, as others no longer count. The demands are the same, and forged journals have two stricter tests. | not yet |
+| `a_name_comes_back_with_its_earlier_files_and_without_what_is_withdrawn` | The names of 9196d54 must now be reported as unproved. Their files are compared as before. | not yet |

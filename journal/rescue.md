@@ -64,5 +64,4 @@ The first version lacked the second condition. A reviewer had it delete a record
 A chunk's stamp covers its address alone. So the files `A B c` and `B A c`, and the three files `A`, `B` and `c`, can leave the very same chunks' files. No reader of those can write the right one each time.
 Files' times would be a guess, as chunks are sent side by side, and repair copies them in any order. To write every order is no way out: 1,000 loose chunks of 1 MiB have 10^12 rows of four.
 
-What is saved now has a register's page or a bookmark. So this costs only records of 0.3.0, of the library, and those that 0.4.0 never listed.
-`an_unlisted_file_of_three_chunks_is_rescued_whole_without_its_link` is expected to fail.
+What is saved now has a register's page or a bookmark. So this costs only records of 0.3.0, of the library before 0.6.0, and those that 0.4.0 never listed.

@@ -1,6 +1,6 @@
 # `rescue` believed any journal
 
-**Partly fixed.** Found by a review of the manual. By reading, one volunteer's journal could name any chunk as the newest version, or lift all withdrawals.
+**Closed in 0.6.0,** but for [what has no fix](#what-has-no-fix). Found by a review of the manual. By reading, one volunteer's journal could name any chunk as the newest version, or lift all withdrawals.
 
 **Cause.** Nothing in a journal was verified.
 
@@ -20,7 +20,7 @@ A node that waits for the newest list has only its unsigned memory of the last. 
 **Cost.** A version counts as missing if its stamp is rotten in every copy. Its folder still comes out under its link.
 Honest journals from both sides of a re-founding by 0.3.0 can be evenly split. The command then writes both versions, and fails until it is given one more folder.
 
-## What is left
+## What was left in 0.5.0
 
 **A forged journal can choose a signed version that no honest one has reached,** as when it is its section's only one (`a_forged_journal_chooses_no_version_although_it_is_its_sections_only_one`).
 To check its state against the proof that it keeps would help only where that proof starts from the genesis or a true checkpoint. It would never stop the choice of an earlier version, as an old backup is a true journal that says the same.
@@ -31,9 +31,32 @@ Whatever writes the file in one case writes it in the other.
 
 ## Two attempts
 
-Both were built and run, and are in [a patch](../patches/rescue-proves-or-refuses.patch).
+Both were built and run for 0.5.0, and are in [a patch](../patches/rescue-proves-or-refuses.patch).
 
 | attempt | result | why it is not kept |
 |---|---|---|
 | A journal names no version unless its steps prove its state, from the genesis or from a signed checkpoint. | The forged journal's loser was no longer written. All 20 journals of a young network were proved, before and after a new service's key, and so was 0.3.0's sample. The sample of 9196d54 was not, and lost its word on both names. | What takes the journal's place is the guess of the highest signed version, which can be the loser too. A forger gets that guess by leaving his journal out, and an honest journal that fails the proof gets it unasked. Trimmed proofs were not tried, and two tests of rival journals would need certified states. |
 | If no folder has a readable journal, it writes nothing without `--include-withdrawn`. | The withdrawn file was not written, nor any other. Two tests of the rescue of bare chunks failed. | It breaks the promise that every whole file is written, and a single old or forged journal ends the refusal. |
+
+## The fix
+
+The first attempt failed only because a guess took the unproved journal's place. So the guess has gone too: between rivals that no proved journal decides, `rescue` writes both under their links, and fails.
+The name gets the version that both follow. With no version at all, each earlier one would come out whole under its link, which for a busy bucket is thousands of copies.
+An unproved journal can still show that a version is missing, as that only makes the command fail. The journals of 9196d54 are unproved, so their names are now reported as such.
+
+Nodes keep the signed notices in `chunks/notices`. It is inside `chunks/`, as that is the folder that people copy. The file only moves forwards, so a node that is set up anew among its chunks does not lift them.
+
+Tests: `a_forged_journal_chooses_no_version_although_it_is_its_sections_only_one`, `one_proved_journal_outweighs_any_number_of_forged_ones`, `a_folder_without_its_journal_gives_no_withdrawn_file_until_the_withdrawal_is_undone`.
+
+## What has no fix
+
+Each case has two histories that leave the same bytes in the folders, and need different outputs.
+
+| the folders | one history | the other |
+|---|---|---|
+| only journals that end before a version or a withdrawal | the archive ended there | it went on, and these disks are old, or a volunteer has put an old journal back |
+| chunks without a journal, last used by 0.5.0 or earlier | nothing was withdrawn | something was, which changed no chunk's file |
+| one signed version of the highest number, and no proved journal | it won | it lost to one that is on other disks, or was never announced |
+| three chunks that no register or bookmark names | [one file, another, or three](../rescue.md#why-no-fix-can-join-an-unlisted-files-pieces) | |
+
+`rescue` names a later signed version in the first case, and says what it cannot know in the second and third. To write nothing there would lose the archive in the very disaster that the command is for.

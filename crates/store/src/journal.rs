@@ -10,7 +10,7 @@ use sectionstore_os::FileId;
 use sectionstore_protocol::disk::{Identity, Journal, Position, Record, VoucherId};
 use sectionstore_protocol::history::Entry;
 use sectionstore_protocol::voucher::Voucher;
-use sectionstore_protocol::{Hash, PublicKey, codec};
+use sectionstore_protocol::{Hash, Network, Notices, PublicKey, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tracing::warn;
@@ -18,7 +18,7 @@ use tracing::warn;
 use crate::mark::{Mark, OuterCount, Recorded, Tally};
 use crate::watched::{self, WatchedFile};
 use crate::word::{self, Word};
-use crate::{StoreError, files, folder, format};
+use crate::{StoreError, files, folder, format, takedowns};
 
 /// Its name in the node's folder.
 pub(crate) const FILE: &str = "journal.redb";
@@ -31,8 +31,8 @@ const VOUCHERS: TableDefinition<VoucherId, &[u8]> = TableDefinition::new("vouche
 /// The keys of `ENTRIES`, oldest first.
 const POSITIONS: TableDefinition<(Position, &[u8; 32]), ()> = TableDefinition::new("positions");
 /// Logs, in the order of their keys.
-const STEPS: LogTable = TableDefinition::new("steps");
-const OLD_STEPS: LogTable = TableDefinition::new("old steps");
+pub(crate) const STEPS: LogTable = TableDefinition::new("steps");
+pub(crate) const OLD_STEPS: LogTable = TableDefinition::new("old steps");
 const VOTES: LogTable = TableDefinition::new("votes");
 type LogTable = TableDefinition<'static, u64, &'static [u8]>;
 
@@ -185,7 +185,7 @@ impl JournalFile {
     /// What a node starts from.
     pub fn load(&mut self) -> Result<Journal, StoreError> {
         let (is_copy, is_vouched) = (self.mark.is_none(), self.is_vouched);
-        self.read(|read| {
+        let journal = self.read(|read| {
             Ok(Journal {
                 is_copy,
                 is_vouched,
@@ -203,7 +203,21 @@ impl JournalFile {
                 abandoned: latest(read, "abandoned")?.unwrap_or_default(),
                 vouchers: vouchers(read)?,
             })
-        })
+        })?;
+        self.keep_takedowns(&journal.notices);
+        Ok(journal)
+    }
+
+    /// The node can do without, so a failure is only logged.
+    fn keep_takedowns(&mut self, notices: &Notices) {
+        let mut keep = || -> Result<(), StoreError> {
+            let genesis = self.identity()?.invite.ticket.genesis;
+            let (network, dir) =
+                (Network::new(genesis).map_err(StoreError::BadNetwork)?, folder_of(&self.path));
+            takedowns::keep(dir, &network, notices).map_err(StoreError::at(dir))
+        };
+        keep()
+            .unwrap_or_else(|error| warn!("cannot keep the takedowns beside the chunks: {error}"));
     }
 
     /// Writes all of `records` or none. After [`StoreError::Full`] it may be tried again.
@@ -236,6 +250,11 @@ impl JournalFile {
         }
         self.mark.iter().for_each(|mark| self.tally.follow(mark));
         self.next += records.len() as u64;
+        if let Some(Record::Notices(notices)) =
+            records.iter().rfind(|record| matches!(record, Record::Notices(_)))
+        {
+            self.keep_takedowns(notices);
+        }
         self.keep_reserve();
         Ok(())
     }
@@ -441,7 +460,10 @@ fn latest<T: DeserializeOwned>(
     read.open_table(LATEST)?.get(name)?.map(|stored| decode(stored.value())).transpose()
 }
 
-fn log<T: DeserializeOwned>(read: &ReadTransaction, log: LogTable) -> Result<Vec<T>, redb::Error> {
+pub(crate) fn log<T: DeserializeOwned>(
+    read: &ReadTransaction,
+    log: LogTable,
+) -> Result<Vec<T>, redb::Error> {
     read.open_table(log)?.iter()?.map(|row| decode(row?.1.value())).collect()
 }
 

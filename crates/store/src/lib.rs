@@ -25,6 +25,7 @@ mod index;
 mod journal;
 mod mark;
 mod remains;
+mod takedowns;
 mod vacancy;
 mod watched;
 mod whereabouts;

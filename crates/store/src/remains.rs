@@ -2,22 +2,24 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::{fs, io};
 
 use redb::backends::InMemoryBackend;
-use redb::{Database, ReadableDatabase, ReadableTable, StorageBackend};
+use redb::{Database, ReadTransaction, ReadableDatabase, ReadableTable, StorageBackend};
 use sectionstore_protocol::disk::Identity;
 use sectionstore_protocol::history::{
-    Ancestry, Certificate, Departure, Generation, Member, Outcome, Refounding, Section,
+    Ancestry, Certificate, Certified, Departure, Generation, Member, Outcome, Refounding, Section,
     SignedConsent, Term,
 };
+use sectionstore_protocol::map::{Correction, Map};
 use sectionstore_protocol::names::Head;
 use sectionstore_protocol::{Address, Hash, Name, Network, Notices, Signature, Stamp, codec};
 use serde::de::DeserializeOwned;
 
 use crate::format::{self, Format};
-use crate::journal::{self, LATEST};
-use crate::{StoreError, chunk_file};
+use crate::journal::{self, LATEST, OLD_STEPS, STEPS};
+use crate::{StoreError, chunk_file, takedowns};
 
 /// The length of a stamp in a chunk's file, since 0.3.0's first builds and in 0.2.0.
 const STAMP_BYTES: [usize; 2] = [chunk_file::STAMP_BYTES, 160];
@@ -39,6 +41,9 @@ pub struct Recollection {
     pub network: Option<Network>,
     /// The names of its section, as last decided there.
     pub names: BTreeMap<Name, Head>,
+    /// Whether certificates lead to those, from the genesis or from a signed checkpoint. If not, its
+    /// volunteer may have made them up.
+    pub is_proved: bool,
     /// With the lists of what is taken down.
     pub notices: Notices,
 }
@@ -136,7 +141,11 @@ impl Remains {
         if self.format.is_some_and(|format| format.version < format::FIRST) {
             return Ok(Recollection::default());
         }
-        let [identity, head, notices] = peek(&self.dir, ["identity", "head", "notices"])?;
+        let ([identity, head, notices], steps) = with_copy(&self.dir, |read| {
+            // Those of an early build do not decode.
+            let steps = [OLD_STEPS, STEPS].map(|log| journal::log(read, log).unwrap_or_default());
+            Ok((values(read, ["identity", "head", "notices"])?, steps.concat()))
+        })?;
         let unfamiliar =
             || StoreError::Unfamiliar(self.dir.join(journal::FILE), codec::Malformed.to_string());
         let names = |head: &[u8]| match codec::decode::<Section>(head) {
@@ -144,13 +153,41 @@ impl Remains {
             Err(_) => start_of::<EarlySection>(head).map(|(_, (.., names))| names),
         };
         let identity = identity.and_then(|bytes| codec::decode::<Identity>(&bytes).ok());
-        Ok(Recollection {
-            network: Network::new(identity.ok_or_else(unfamiliar)?.invite.ticket.genesis).ok(),
-            names: head.map_or(Some(BTreeMap::new()), |it| names(&it)).ok_or_else(unfamiliar)?,
-            notices: (notices.map_or(Ok(Notices::default()), |bytes| codec::decode(&bytes)))
-                .map_err(|_| unfamiliar())?,
-        })
+        let network = Network::new(identity.ok_or_else(unfamiliar)?.invite.ticket.genesis).ok();
+        let notices = (notices.map_or(Ok(Notices::default()), |bytes| codec::decode(&bytes)))
+            .map_err(|_| unfamiliar())?;
+        let section = head.as_ref().and_then(|head| codec::decode::<Section>(head).ok());
+        let is_proved = (network.as_ref().zip(section))
+            .is_some_and(|(network, section)| is_proved(network, &notices, steps, &section));
+        let names = head.map_or(Some(BTreeMap::new()), |it| names(&it)).ok_or_else(unfamiliar)?;
+        Ok(Recollection { network, names, is_proved, notices })
     }
+
+    /// The notices that lie beside the chunks. A node of 0.6.0 or later has them once anything is taken down.
+    pub fn takedowns(&self) -> Option<Recollection> {
+        let (genesis, notices) = takedowns::read(&self.dir)?;
+        Some(Recollection { network: Some(Network::new(genesis).ok()?), notices, ..<_>::default() })
+    }
+}
+
+/// Whether `steps` lead to `section` from the checkpoint in `notices`, or else from the genesis.
+fn is_proved(
+    network: &Network,
+    notices: &Notices,
+    mut steps: Vec<Arc<Certified>>,
+    section: &Section,
+) -> bool {
+    steps.sort_by_key(|step| step.header.generation);
+    [Notices::newest(network, [notices]), Notices::default()].iter().any(|notices| {
+        let mut map = Map::new(network);
+        map.handle_notices(notices);
+        let steps = steps.iter().map(|step| (vec![step.clone()], None));
+        for (steps, section) in steps.chain([(Vec::new(), Some(section.clone()))]) {
+            // A journal also has steps from before the checkpoint, and of other sections.
+            map.correct(network, &Correction { steps, section, contacts: Vec::new() }).ok();
+        }
+        map.section(&section.prefix().first()) == Some(section)
+    })
 }
 
 /// Twice the largest chunk that a network can have.
@@ -162,8 +199,27 @@ pub(crate) fn is_early(dir: &Path) -> bool {
     codec::decode::<Section>(&head).is_err() && start_of::<EarlySection>(&head).is_some()
 }
 
-/// The journal's values under those names. It is opened as a copy in memory, as opening it may repair it.
+/// The journal's values under those names.
 fn peek<const N: usize>(dir: &Path, names: [&str; N]) -> Result<[Option<Vec<u8>>; N], StoreError> {
+    with_copy(dir, |read| values(read, names))
+}
+
+fn values<const N: usize>(
+    read: &ReadTransaction,
+    names: [&str; N],
+) -> Result<[Option<Vec<u8>>; N], redb::Error> {
+    let (table, mut values) = (read.open_table(LATEST)?, [const { None }; N]);
+    for (value, name) in values.iter_mut().zip(names) {
+        *value = table.get(name)?.map(|stored| stored.value().to_vec());
+    }
+    Ok(values)
+}
+
+/// Opens the journal as a copy in memory, as opening it may repair it.
+fn with_copy<T>(
+    dir: &Path,
+    look: impl FnOnce(&ReadTransaction) -> Result<T, redb::Error>,
+) -> Result<T, StoreError> {
     let path = dir.join(journal::FILE);
     let read = || {
         let (bytes, copy) = (fs::read(&path)?, InMemoryBackend::new());
@@ -175,11 +231,7 @@ fn peek<const N: usize>(dir: &Path, names: [&str; N]) -> Result<[Option<Vec<u8>>
             .expect("it is memory");
         drop(bytes);
         let database: Database = journal::builder().create_with_backend(copy)?;
-        let (table, mut values) = (database.begin_read()?.open_table(LATEST)?, [const { None }; N]);
-        for (value, name) in values.iter_mut().zip(names) {
-            *value = table.get(name)?.map(|stored| stored.value().to_vec());
-        }
-        Ok(values)
+        look(&database.begin_read()?)
     };
     read().map_err(journal::explain(&path))
 }

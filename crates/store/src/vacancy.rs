@@ -10,7 +10,7 @@ use std::path::Path;
 use sectionstore_protocol::Address;
 
 use crate::chunks::BAD;
-use crate::{Store, StoreError, journal, mark};
+use crate::{Store, StoreError, journal, mark, takedowns};
 
 /// What systems put on an empty disk, and the settings that the guide keeps in the folder.
 const HARMLESS: [&str; 8] = [
@@ -60,9 +60,9 @@ fn is_of_a_set_up(name: &str, entry: &DirEntry) -> io::Result<bool> {
     match name {
         "lock" => Ok(entry.metadata()?.len() == 0),
         "tmp" => has_only(|name, _| Ok(name == "format" || LIMITS.contains(&name))),
-        "chunks" | "damaged" => {
-            has_only(|name, _| Ok(name.trim_end_matches(BAD).parse::<Address>().is_ok()))
-        }
+        "chunks" | "damaged" => has_only(|name, _| {
+            Ok(name == takedowns::FILE || name.trim_end_matches(BAD).parse::<Address>().is_ok())
+        }),
         // A former node's count of the month holds for its successor too.
         "traffic.json" => has_field("\"served\""),
         "status.json" => has_field("\"standing\""),

@@ -1,5 +1,8 @@
 //! What the folders know together: the newest version of each name, and what is taken down.
 //!
+//! Only a journal whose state is proved says which version has won. Without one, the highest signed version stands
+//! for its name, unless it has a rival.
+//!
 //! The output keeps that for later runs, as one more journal. So an old disk that comes last lifts no withdrawal.
 
 use std::cmp::Reverse;
@@ -21,11 +24,21 @@ const NOTE: &str = "known";
 /// The network's id and genesis, the decided versions, and the notices with their lists.
 type Note = (Option<Hash>, Option<Genesis>, BTreeMap<Name, Head>, Vec<Notices>);
 
-/// A signed version that some journal has in the place of the one that counts.
+/// A signed version that has the number of another.
 pub struct Rival {
     pub version: Version,
-    /// Whether as many journals have it.
+    /// Whether as many proved journals have it as have the other, which may be none.
     pub is_tied: bool,
+}
+
+/// The signed versions in some folders that matter.
+#[derive(Default)]
+pub struct Found {
+    /// What is written for each name.
+    pub heads: BTreeMap<Name, Head>,
+    /// Those that no journal bears out.
+    pub unconfirmed: Vec<Version>,
+    pub rivals: Vec<Rival>,
 }
 
 #[derive(Default)]
@@ -33,8 +46,10 @@ pub struct Known {
     pub network: Option<Network>,
     /// The network's id, and the first folder that has named it.
     id: Option<(Hash, PathBuf)>,
-    /// For each name, the records that journals give for its latest number, each with how many journals give it.
+    /// For each name, the records that proved journals give for its latest number, each with how many journals give it.
     claims: BTreeMap<Name, Vec<(Head, usize)>>,
+    /// The highest number that any other journal gives for each name. It can only show that something is missing.
+    unproved: BTreeMap<Name, u64>,
     /// The lists that no other folder has a later and whole one for.
     takedowns: Vec<(Notices, Takedowns)>,
     /// The journals that could not be read.
@@ -47,15 +62,11 @@ impl Known {
         let mut known = Self::default();
         for folder in folders {
             known.ensure_same_network(folder.network(), folder.dir())?;
-            match folder.recollect() {
-                Ok(recollection) => {
-                    known.ensure_same_network(
-                        recollection.network.as_ref().map(Network::id),
-                        folder.dir(),
-                    )?;
-                    known.add(recollection);
-                }
-                Err(error) => known.unread.push(error),
+            let journal = folder.recollect().map_err(|error| known.unread.push(error)).ok();
+            for recollection in journal.into_iter().chain(folder.takedowns()) {
+                let id = recollection.network.as_ref().map(Network::id);
+                known.ensure_same_network(id, folder.dir())?;
+                known.add(recollection);
             }
         }
         let (id, genesis, names, all): Note = read_note(output, NOTE)?.unwrap_or_default();
@@ -91,7 +102,7 @@ impl Known {
         Ok(())
     }
 
-    fn add(&mut self, Recollection { network, names, notices }: Recollection) {
+    fn add(&mut self, Recollection { network, names, is_proved, notices }: Recollection) {
         if self.network.is_none() && network.is_some() {
             self.network = network;
             // A forged journal may name no network, and so its notices have not been checked yet.
@@ -100,6 +111,11 @@ impl Known {
             }
         }
         for (name, head) in names {
+            if !is_proved {
+                let highest = self.unproved.entry(name).or_default();
+                *highest = head.number.max(*highest);
+                continue;
+            }
             let claims = self.claims.entry(name).or_default();
             match claims.iter_mut().find(|(other, _)| *other == head) {
                 Some((_, journals)) => *journals += 1,
@@ -141,8 +157,8 @@ impl Known {
         self.claims.iter().map(|(name, claims)| (name.clone(), claims[0].0)).collect()
     }
 
-    /// Where journals differ on one number, all but one are forged, or are from before a re-founding.
-    pub fn rivals(&self, heap: &Heap) -> Vec<Rival> {
+    /// Proved journals differ on one number only across a re-founding or a fork.
+    fn rivals(&self, heap: &Heap) -> Vec<Rival> {
         let mut rivals = Vec::new();
         for (name, claims) in &self.claims {
             for (head, journals) in &claims[1..] {
@@ -159,18 +175,18 @@ impl Known {
         self.takedowns.iter().any(|(.., takedowns)| takedowns.of(chunk).is_some())
     }
 
-    /// The newest version of each name that is in `heap`, and the signed versions that no journal bears out.
+    /// The newest version of each name that is in `heap`.
     ///
     /// A version that has lost a race is signed and stored too. So a journal's word counts where there is one.
     /// A version beyond that word was never announced, or was undone, or else the journal is old.
     /// A register's later versions are all given, as each lists records of its own.
-    pub fn heads(&self, heap: &Heap) -> (BTreeMap<Name, Head>, Vec<Version>) {
+    pub fn find(&self, heap: &Heap) -> Found {
         let decided = self.decided();
         let mut heads = decided.clone();
         heads.retain(|name, head| self.signed(heap, name, head).is_some());
         // By name, and by whether they lie beyond a journal's word.
-        let mut highest = BTreeMap::<(Name, bool), Version>::new();
-        let mut listings = Vec::new();
+        let mut highest = BTreeMap::<(Name, bool), Vec<Version>>::new();
+        let mut found = Found { rivals: self.rivals(heap), ..Found::default() };
         for (address, _) in heap.chunks().filter(|(_, len)| *len as usize <= Version::MAX_BYTES) {
             let Some(version) = self.version(heap, address) else { continue };
             let is_beyond = match decided.get(&version.name) {
@@ -180,31 +196,58 @@ impl Known {
                 _ => false,
             };
             if is_beyond && version.name.is_register() {
-                listings.push(version);
+                found.unconfirmed.push(version);
                 continue;
             }
-            let key = (version.name.clone(), is_beyond);
-            let rank = |version: &Version| (version.number, Reverse(version.time));
-            if highest.get(&key).is_none_or(|other| rank(&version) > rank(other)) {
-                highest.insert(key, version);
+            let equals = highest.entry((version.name.clone(), is_beyond)).or_default();
+            equals.retain(|other| other.number >= version.number);
+            if equals.iter().all(|other| other.number == version.number) {
+                equals.push(version);
             }
         }
-        let guessed = highest.iter().filter(|((_, is_beyond), _)| !is_beyond);
-        heads.extend(guessed.map(|((name, _), version)| (name.clone(), version.head())));
-        (
-            heads,
-            highest
-                .into_values()
-                .filter(|version| !version.name.is_register())
-                .chain(listings)
-                .collect(),
-        )
+        for ((name, is_beyond), mut equals) in highest {
+            // A publisher who tries again signs the same link anew.
+            equals.sort_by_key(|version| (version.link.clone(), version.time));
+            equals.dedup_by(|one, other| one.link == other.link);
+            let own = match &equals[..] {
+                _ if is_beyond => {
+                    found.unconfirmed.append(&mut equals);
+                    continue;
+                }
+                [only] => Some(only.clone()),
+                rivals => {
+                    let tied = |version| Rival { version, is_tied: true };
+                    found.rivals.extend(rivals.iter().cloned().map(tied));
+                    self.followed_by(heap, rivals)
+                }
+            };
+            heads.extend(own.as_ref().map(|version| (name, version.head())));
+            found.unconfirmed.extend(own.filter(|version| !version.name.is_register()));
+        }
+        Found { heads, ..found }
     }
 
-    /// The names whose last decided version is in none of the folders, each with that version's number.
-    pub fn lost(&self, heads: &BTreeMap<Name, Head>) -> Vec<(Name, u64)> {
-        let is_lost = |(name, head): &(Name, Head)| heads.get(name) != Some(head);
-        self.decided().into_iter().filter(is_lost).map(|(name, head)| (name, head.number)).collect()
+    /// The version that all `rivals` follow. A publisher follows only one that has been decided.
+    fn followed_by(&self, heap: &Heap, rivals: &[Version]) -> Option<Version> {
+        let previous = rivals[0].earlier.first()?;
+        let is_common = rivals.iter().all(|rival| rival.earlier.first() == Some(previous));
+        self.version(heap, *previous).filter(|it| is_common && it.name == rivals[0].name)
+    }
+
+    /// The names of which a journal has a last version that is in none of the folders, each with that version's number.
+    pub fn lost(&self, Found { heads, rivals, .. }: &Found) -> Vec<(Name, u64)> {
+        let decided = self.decided();
+        let is_lost = |(name, head): &(&Name, &Head)| heads.get(name) != Some(head);
+        let is_unseen = |(name, number): &(&Name, &u64)| {
+            !decided.contains_key(name)
+                && heads.get(name).is_none_or(|head| head.number < **number)
+                && !rivals
+                    .iter()
+                    .any(|it| it.version.name == **name && it.version.number >= **number)
+        };
+        let lost = decided.iter().filter(is_lost).map(|(name, head)| (name, &head.number));
+        let all = lost.chain(self.unproved.iter().filter(is_unseen));
+        all.map(|(name, number)| (name.clone(), *number)).collect()
     }
 
     /// A journal can only choose among the versions that a publisher has signed.
@@ -260,7 +303,7 @@ mod tests {
             known.add(folder.recollect()?);
             let [(notices, takedowns)] = &known.takedowns[..] else { panic!("two lists count") };
             assert_eq!([*notices != Notices::default(), !takedowns.is_empty()], [is_believed; 2]);
-            let (heads, _) = known.heads(&Heap::new(vec![folder.clone()], None));
+            let Found { heads, .. } = known.find(&Heap::new(vec![folder.clone()], None));
             assert_eq!(heads.is_empty(), !is_believed);
         }
         Ok(())

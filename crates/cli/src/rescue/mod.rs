@@ -17,7 +17,7 @@ use sectionstore_store::{Remains, StoreError};
 use serde_json::json;
 
 use self::heap::Heap;
-use self::known::{Known, Rival};
+use self::known::{Found, Known, Rival};
 use crate::console::{self, Console, count, note, quoted};
 
 #[derive(clap::Args)]
@@ -45,9 +45,9 @@ struct Outcome {
     unconfirmed: Vec<Name>,
     /// The versions that are later than the journals know, and where each is written.
     later: BTreeMap<String, PathBuf>,
-    /// Where the versions are written that only some journals have, each with its name and number.
+    /// Where the versions are written that share their number with another, each with its name and number.
     rivals: BTreeMap<PathBuf, String>,
-    /// Those of them that as many journals have as the name's own.
+    /// The numbers that proved journals do not decide.
     undecided: BTreeSet<String>,
     set_aside: BTreeSet<PathBuf>,
     may_be_pieces: BTreeSet<PathBuf>,
@@ -76,10 +76,12 @@ impl Args {
         }
         let chunk_bytes = known.network.as_ref().map(|network| network.params().chunk_bytes());
         let heap = Heap::new(folders, chunk_bytes);
-        let (heads, mut unconfirmed) = known.heads(&heap);
+        let found = known.find(&heap);
+        let lost = known.lost(&found);
+        let Found { heads, mut unconfirmed, rivals } = found;
 
         let mut outcome = Outcome::default();
-        for Rival { version, is_tied } in known.rivals(&heap) {
+        for Rival { version, is_tied } in rivals {
             let numbered = format!("{}@{}", version.name, version.number);
             if version.name.is_register() {
                 unconfirmed.push(version);
@@ -105,11 +107,14 @@ impl Args {
                 outcome.unconfirmed.push(version.name);
             } else if let Some((link, _)) = sectionstore_client::unpack_links(&version.link) {
                 let path = self.output.join(link.to_string());
-                outcome.later.insert(format!("{}@{}", version.name, version.number), path);
+                let numbered = format!("{}@{}", version.name, version.number);
+                if let Some(other) = outcome.later.insert(numbered.clone(), path) {
+                    outcome.rivals.insert(other, numbered);
+                }
                 links.push(link);
             }
         }
-        for (name, number) in known.lost(&heads) {
+        for (name, number) in lost {
             outcome.left_out.insert(self.output.join(format!("{name}@{number}")), Cause::Missing);
         }
         let leaves_out = !self.include_withdrawn;
@@ -273,7 +278,7 @@ impl Outcome {
         );
         ensure!(
             self.undecided.is_empty(),
-            "the journals are evenly split on {}: run it again with more nodes' folders",
+            "the journals do not show which version has won as {}: run it again with more nodes' folders",
             Vec::from_iter(self.undecided).join(", ")
         );
         Ok(())
@@ -286,15 +291,15 @@ impl Outcome {
             writeln!(text, "{version} {why}. Its place is {}.", quoted(path))?;
         }
         for (path, version) in &self.rivals {
-            let why = "is forged, or is from before a re-founding";
+            let why = "as after a race or a re-founding";
             writeln!(
                 text,
-                "A journal has another {version}, so one {why}. Its place is {}.",
+                "Several versions are {version}, {why}. One's place is {}.",
                 quoted(path)
             )?;
         }
         self.unconfirmed.iter().try_for_each(|name| {
-            writeln!(text, "No journal confirms the version that is written for {name}.")
+            writeln!(text, "No journal proves the version that is written for {name}.")
         })
     }
 }

@@ -69,7 +69,9 @@ fn a_name_comes_back_with_its_earlier_files_and_without_what_is_withdrawn() -> R
         let shell = unpack(release)?;
         let report = shell.json("rescue node -o out")?;
         assert_eq!(paths(&report["withdrawn"]), ["out/census/1911/private"], "{report}");
-        assert_eq!(report["unconfirmed"], json!([]));
+        // The certificates from before 0.3.0 cannot be read.
+        let unproved = if release == "9196d54" { json!(["census", "sample"]) } else { json!([]) };
+        assert_eq!(report["unconfirmed"], unproved);
         shell.script("diff -r -x private saved/census out/census && ! grep -rq 600399 out")?;
         assert_eq!(
             shell.script("cd out/census@1 && grep -r . | sort")?,
@@ -88,7 +90,7 @@ fn a_folder_without_its_journal_gives_all_and_says_what_it_cannot_know() -> Resu
         shell.script(damage)?;
         let said = shell.script("sectionstore rescue node -o out 2>&1")?;
         ensure!(said.contains("takedowns may be unknown") && !said.contains("move it"), "{said}");
-        ensure!(said.contains("No journal confirms the version that is written for census"));
+        ensure!(said.contains("No journal proves the version that is written for census"));
         shell.script("diff -r saved/census out/census")?;
         has_records(&shell, "folder medium small")?;
     }
@@ -263,20 +265,54 @@ fn a_register_is_read_beyond_an_old_journal_and_named_if_it_is_missing() -> Resu
     Ok(())
 }
 
-/// Open: journal/rescue.md.
 #[test]
-#[should_panic(expected = "it comes out in pieces")]
-fn an_unlisted_file_of_three_chunks_is_rescued_whole_without_its_link() {
-    let shell = unpack("bbedf5e5").unwrap();
-    shell.run("rescue node -o out").unwrap();
-    has_records(&shell, "short").expect("it comes out in pieces");
+fn a_folder_without_its_journal_gives_no_withdrawn_file_until_the_withdrawal_is_undone()
+-> Result<()> {
+    let network = start("--nodes 5 --elders 4 --gateways 0");
+    let (shell, dir) = (Shell::of(&network), network.dir());
+    shell.script(&format!(
+        "ln -s {dir:?}/steward .; mkdir box; echo private > box/letter; echo public > box/deed
+         sectionstore put box --into sample/box; sectionstore steward withdraw sample/box/letter --yes"
+    ))?;
+    let rescue = |check: &str| {
+        sectionstore_lab::wait_for("the nodes' folders", || {
+            shell.script(&format!(
+                "rm -rf bare out; mkdir -p bare/chunks
+                 for node in {dir:?}/nodes/[0-4]; do cp -f $node/chunks/* bare/chunks; done
+                 sectionstore rescue bare -o out; cmp box/deed out/sample/box/deed; {check}"
+            ))
+        })
+    };
+    rescue("! grep -rqx private out")?;
+    shell.run("steward withdraw --undo 1 --yes")?;
+    rescue("cmp box/letter out/sample/box/letter").map(drop)
 }
 
-/// Open: journal/bugs/rescue-believes-any-journal.md.
 #[test]
-#[should_panic(expected = "the withdrawn file is written")]
-fn a_folder_without_its_journal_gives_no_withdrawn_file() {
-    let shell = unpack("bbedf5e5").unwrap();
-    shell.script("rm node/journal.redb; sectionstore rescue node -o out").unwrap();
-    assert!(!shell.path("out/census/1911/private").exists(), "the withdrawn file is written");
+fn a_file_of_three_chunks_that_the_library_has_saved_is_rescued_whole_without_its_link()
+-> Result<()> {
+    let network = start("--nodes 5 --elders 4 --gateways 0 --chunk-kib 2");
+    let (shell, grant) = (Shell::of(&network), network.dev()?.grant.parse()?);
+    shell.script("head -c 5000 /dev/urandom > short")?;
+    let link = crate::registers::with_client(&network, async |client| {
+        Ok(client.publisher(grant)?.put(&shell.path("short"), |_| {}).await?)
+    })?;
+    network.run(&["dev", "down", "--dir", &network.dir().to_string_lossy()])?;
+    let nodes = network.dir().join("nodes");
+    shell.script(&format!("sectionstore rescue {nodes:?}/* -o out; cmp short out/{link}")).map(drop)
+}
+
+#[test]
+fn the_journals_of_the_founder_and_of_all_who_joined_later_are_proved() -> Result<()> {
+    let network = start("--nodes 7 --elders 4 --gateways 0");
+    let (shell, dir) = (Shell::of(&network), network.dir());
+    shell.script(&format!("sectionstore dev add 1 --dir {dir:?}"))?;
+    network.settle()?;
+    network.run(&["dev", "down", "--dir", &dir.to_string_lossy()])?;
+    for node in 0..8 {
+        let it =
+            sectionstore_store::Remains::open(&dir.join(format!("nodes/{node}")))?.recollect()?;
+        assert!(it.is_proved && !it.names.is_empty(), "node {node}");
+    }
+    Ok(())
 }

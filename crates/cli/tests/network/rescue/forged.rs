@@ -7,7 +7,7 @@ use bytes::Bytes;
 use sectionstore_client::Link;
 use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::disk::{Identity, Record};
-use sectionstore_protocol::history::Section;
+use sectionstore_protocol::history::{Batch, Change, Section};
 use sectionstore_protocol::names::StampedVersion;
 use sectionstore_protocol::notice::List;
 use sectionstore_protocol::testing::{Cast, key};
@@ -44,8 +44,25 @@ impl Race {
         grant.version(&self.cast.network, None, link.into(), 0).unwrap()
     }
 
-    /// Makes a node's folder with all chunks, whose journal says that `newest` has won.
+    /// Makes a node's folder with all chunks, whose journal proves that `newest` has won.
     fn folder(&self, dir: &str, newest: &str, notices: &Notices) -> Result<()> {
+        let batch = Batch { versions: vec![self.version(newest)], ..Batch::default() };
+        let (_, mut next) =
+            self.cast.decide(&Section::genesis(&self.cast.network), Change::Batch(batch));
+        self.folder_at(dir, next.remove(0), notices)
+    }
+
+    /// The same with a journal whose volunteer has written `newest` into a true state.
+    fn forged(&self, dir: &str, newest: &str) -> Result<()> {
+        let batch = Batch { versions: vec![self.version(WINNER)], ..Batch::default() };
+        let (_, mut next) =
+            self.cast.decide(&Section::genesis(&self.cast.network), Change::Batch(batch));
+        let version = self.version(newest).version;
+        Arc::make_mut(&mut next[0].state).names.insert(version.name.clone(), version.head());
+        self.folder_at(dir, next.remove(0), &Notices::default())
+    }
+
+    fn folder_at(&self, dir: &str, section: Section, notices: &Notices) -> Result<()> {
         let Cast { network, .. } = &self.cast;
         let identity = Identity { key: key("node", 1), invite: self.cast.invite(1, None) };
         let mut store = Store::create(&self.shell.path(dir), &identity)?;
@@ -56,8 +73,6 @@ impl Race {
                 store.chunks.put(address, &chunk).unwrap();
             }
         }
-        let (mut section, version) = (Section::genesis(network), self.version(newest).version);
-        Arc::make_mut(&mut section.state).names.insert(version.name.clone(), version.head());
         Ok(store.journal.append(&[Record::Head(section), Record::Notices(notices.clone())])?)
     }
 
@@ -71,6 +86,13 @@ impl Race {
         notices
     }
 
+    /// Rescues `dirs` into `out`, which must fail for that `version`.
+    fn cannot_decide(&self, dirs: &str, version: &str) -> Result<()> {
+        let said = self.shell.script(&format!("! sectionstore rescue {dirs} -o out 2>&1"))?;
+        anyhow::ensure!(said.contains(&format!("which version has won as {version}")), "{said}");
+        Ok(())
+    }
+
     fn text(&self, path: &str) -> Option<String> {
         std::fs::read_to_string(self.shell.path(path)).ok()
     }
@@ -82,13 +104,14 @@ fn memory(notices: &Notices) -> Vec<u8> {
     codec::encode(&[notices.withdrawn(), &none, &none, &none])
 }
 
+/// Both can be proved only across a fork or a re-founding.
 #[test]
 fn one_journal_does_not_outvote_two_on_which_version_has_won() -> Result<()> {
     let race = Race::new();
-    for (dir, newest) in [("one", WINNER), ("two", WINNER), ("forged", LOSER)] {
+    for (dir, newest) in [("one", WINNER), ("two", WINNER), ("forked", LOSER)] {
         race.folder(dir, newest, &Notices::default())?;
     }
-    for (out, dirs) in ["forged one two", "one two forged"].iter().enumerate() {
+    for (out, dirs) in ["forked one two", "one two forked"].iter().enumerate() {
         let report = race.shell.json(&format!("rescue {dirs} -o {out}"))?;
         assert_eq!(race.text(&format!("{out}/deed")).unwrap(), WINNER);
         let rival = format!("{out}/{}", link(LOSER));
@@ -101,20 +124,17 @@ fn one_journal_does_not_outvote_two_on_which_version_has_won() -> Result<()> {
 #[test]
 fn journals_that_are_evenly_split_fail_the_rescue_until_another_is_given() -> Result<()> {
     let race = Race::new();
-    for (dir, newest) in [("one", WINNER), ("two", WINNER), ("forged", LOSER)] {
+    for (dir, newest) in [("one", WINNER), ("two", WINNER), ("forked", LOSER)] {
         race.folder(dir, newest, &Notices::default())?;
     }
-    let is_split = |dirs: &str| {
-        let said = race.shell.script(&format!("! sectionstore rescue {dirs} -o out 2>&1"));
-        said.inspect(|said| assert!(said.contains("evenly split on deed@1"), "{said}"))
-    };
-    race.shell.run("rescue forged -o out")?;
-    for dirs in ["one", "one forged", "one forged"] {
+    let is_split = |dirs| race.cannot_decide(dirs, "deed@1");
+    race.shell.run("rescue forked -o out")?;
+    for dirs in ["one", "one forked", "one forked"] {
         is_split(dirs)?;
     }
-    race.shell.run("rescue forged one two -o out")?;
+    race.shell.run("rescue forked one two -o out")?;
     assert_eq!(race.text("out/deed").unwrap(), WINNER);
-    is_split("forged")?;
+    is_split("forked")?;
     assert_eq!(race.text("out/deed").unwrap(), WINNER);
     Ok(())
 }
@@ -162,12 +182,55 @@ fn a_node_that_waits_for_the_newest_list_still_has_the_last_one_left_out() -> Re
     Ok(())
 }
 
-/// Open: journal/bugs/rescue-believes-any-journal.md.
 #[test]
-#[should_panic(expected = "the loser is written as the newest")]
-fn a_forged_journal_chooses_no_version_although_it_is_its_sections_only_one() {
+fn a_forged_journal_chooses_no_version_although_it_is_its_sections_only_one() -> Result<()> {
     let race = Race::new();
-    race.folder("forged", LOSER, &Notices::default()).unwrap();
-    race.shell.run("rescue forged -o out").unwrap();
-    assert!(race.text("out/deed").unwrap() != LOSER, "the loser is written as the newest");
+    race.forged("forged", LOSER)?;
+    race.cannot_decide("forged", "deed@1")?;
+    assert_eq!(race.text("out/deed"), None);
+    for text in [WINNER, LOSER] {
+        assert_eq!(race.text(&format!("out/{}", link(text))).as_deref(), Some(text));
+    }
+    Ok(())
+}
+
+#[test]
+fn one_proved_journal_outweighs_any_number_of_forged_ones() -> Result<()> {
+    let race = Race::new();
+    ["one", "two"].iter().try_for_each(|dir| race.forged(dir, LOSER))?;
+    race.folder("honest", WINNER, &Notices::default())?;
+    race.shell.run("rescue one two honest -o out")?;
+    assert_eq!(race.text("out/deed").as_deref(), Some(WINNER));
+    Ok(())
+}
+
+#[test]
+fn without_a_journal_a_name_gets_the_version_that_both_rivals_follow() -> Result<()> {
+    let (race, none) = (Race::new(), Notices::default());
+    race.folder("node", WINNER, &none)?;
+    let (grant, first) = (race.cast.grant_for("deed"), race.version(WINNER).version);
+    let store = Store::open(&race.shell.path("node"), None)?;
+    for text in [WINNER, LOSER] {
+        let link = codec::encode(&link(text)).into();
+        let (address, chunk) =
+            grant.version(&race.cast.network, Some(&first), link, 1).unwrap().chunk();
+        store.chunks.put(address, &chunk).unwrap();
+    }
+    drop(store);
+    race.shell.script("rm node/journal.redb")?;
+    race.cannot_decide("node", "deed@2")?;
+    assert_eq!(race.text("out/deed").as_deref(), Some(WINNER));
+    assert_eq!(race.text(&format!("out/{}", link(LOSER))).as_deref(), Some(LOSER));
+    Ok(())
+}
+
+#[test]
+fn a_node_that_is_set_up_anew_among_its_chunks_keeps_their_takedowns() -> Result<()> {
+    let race = Race::new();
+    race.folder("node", WINNER, &race.withdrawing(WINNER))?;
+    race.shell.script("rm node/journal.redb")?;
+    race.folder("node", WINNER, &Notices::default())?;
+    race.shell.run("rescue node -o out")?;
+    assert_eq!(race.text("out/deed"), None);
+    Ok(())
 }
