@@ -25,7 +25,7 @@ use sectionstore_protocol::names::{Head, StampedVersion};
 use sectionstore_protocol::release::Outdated;
 use sectionstore_protocol::wire::{Call, Reply, Request, Response, custody};
 use sectionstore_protocol::{
-    Address, Grant, Network, Notices, Peer, Prefix, PublicKey, SecretKey, Ticket, Time,
+    Address, Contact, Grant, Network, Notices, Peer, Prefix, PublicKey, SecretKey, Ticket, Time,
 };
 use tokio::sync::{OnceCell, Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
@@ -432,6 +432,11 @@ impl Client {
     /// The newest notices that this client has seen. This asks nobody.
     pub async fn notices(&self) -> Result<Notices, Error> {
         self.look(|driver| driver.notices().clone()).await
+    }
+
+    /// Takes the `contact` that a node has left with this stable contact, if it is a known node's and authentic.
+    pub async fn note_caller(&self, contact: Contact) -> Result<(), Error> {
+        self.look(|driver| driver.machine.handle_caller(contact)).await
     }
 
     /// What to answer as a stable contact. This asks nobody.

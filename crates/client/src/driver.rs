@@ -273,7 +273,7 @@ impl Driver {
 
     fn flush(&mut self) {
         while let Some(contact) = self.machine.poll_contact() {
-            self.asking.spawn(self.endpoints.any().ask_contact(contact));
+            self.asking.spawn(self.endpoints.any().ask_contact(contact, None));
         }
         while let Some(op) = self.machine.poll_net() {
             if let NetOp::Call { id, to, call, timeout } = op {

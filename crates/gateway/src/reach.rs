@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::Router;
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::routing::get;
 use futures_util::future::select_ok;
 use sectionstore_client::{Client, Error};
@@ -34,7 +34,12 @@ pub(crate) fn router(client: &Client, is_ready: Arc<AtomicBool>) -> Router {
     let uncached = [(header::CACHE_CONTROL, "no-store")];
     let (path, client, headers) =
         (Directions::path(client.network()), client.clone(), uncached.clone());
-    let directions = async move || {
+    let directions = async move |request: HeaderMap| {
+        let word = request.get(Directions::CALLER_HEADER).and_then(|it| it.to_str().ok());
+        if let Some(caller) = word.and_then(|it| codec::from_word(Directions::CALLER_WORD, it).ok())
+        {
+            client.note_caller(caller).await.ok();
+        }
         let directions = client.directions().await.map_err(|_| StatusCode::SERVICE_UNAVAILABLE);
         (headers, directions.map(|directions| codec::encode(&directions)))
     };

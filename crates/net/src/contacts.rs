@@ -11,7 +11,7 @@ use std::time::Duration;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use sectionstore_protocol::lookup::Directions;
 use sectionstore_protocol::wire::MAX_CONTROL_BYTES;
-use sectionstore_protocol::{Network, codec};
+use sectionstore_protocol::{Contact, Network, codec};
 use tracing::info;
 
 use crate::tls;
@@ -22,14 +22,25 @@ const TIMEOUT: Duration = Duration::from_secs(8);
 type Error = Box<dyn std::error::Error + Send + Sync>;
 
 /// What `contact` answers, or the default. If `local`, it is asked only if it is on loopback.
-pub async fn ask(network: Network, contact: String, local: bool) -> Directions {
-    fetch(&network, &contact, local).await.unwrap_or_else(|error| {
+/// A node leaves its `own` contact there.
+pub async fn ask(
+    network: Network,
+    contact: String,
+    local: bool,
+    own: Option<Contact>,
+) -> Directions {
+    fetch(&network, &contact, local, own).await.unwrap_or_else(|error| {
         info!(contact, "a stable contact gives no answer: {error}");
         Directions::default()
     })
 }
 
-async fn fetch(network: &Network, contact: &str, local: bool) -> Result<Directions, Error> {
+async fn fetch(
+    network: &Network,
+    contact: &str,
+    local: bool,
+    own: Option<Contact>,
+) -> Result<Directions, Error> {
     if local && contact.parse::<SocketAddr>().is_ok_and(|socket| !socket.ip().is_loopback()) {
         return Err("from loopback, only loopback is dialled".into());
     }
@@ -41,7 +52,12 @@ async fn fetch(network: &Network, contact: &str, local: bool) -> Result<Directio
         .timeout(TIMEOUT)
         .build()?;
     let url = format!("http://{contact}{}", Directions::path(network));
-    let sent = http.get(url).send().await.and_then(reqwest::Response::error_for_status);
+    let mut request = http.get(url);
+    if let Some(own) = own {
+        request = request
+            .header(Directions::CALLER_HEADER, codec::to_word(Directions::CALLER_WORD, &own));
+    }
+    let sent = request.send().await.and_then(reqwest::Response::error_for_status);
     // A script takes the first URL that a gateway prints for the gateway's own.
     let (mut response, mut body) = (sent.map_err(reqwest::Error::without_url)?, Vec::new());
     while let Some(part) = response.chunk().await? {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use sectionstore_protocol::io::{CallError, CallId, CallResult, NetOp, Origin, RequestId};
 use sectionstore_protocol::lookup::Directions;
 use sectionstore_protocol::wire::{Call, Note, Reply, Response};
-use sectionstore_protocol::{Notices, Peer, PublicKey, SecretKey};
+use sectionstore_protocol::{Contact, Notices, Peer, PublicKey, SecretKey};
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
@@ -176,10 +176,14 @@ impl Transport {
         gossip::seek_checkpoint(self.shared.clone(), peers)
     }
 
-    /// Asks a stable contact. The answer is the default if it gives none.
-    pub fn ask_contact(&self, contact: String) -> impl Future<Output = Directions> + use<> {
+    /// Asks a stable contact, and leaves a node's `own` contact with it. The answer is the default if it gives none.
+    pub fn ask_contact(
+        &self,
+        contact: String,
+        own: Option<Contact>,
+    ) -> impl Future<Output = Directions> + use<> {
         let Config { network, listen, .. } = &self.shared.config;
-        contacts::ask(network.clone(), contact, listen.ip().is_loopback())
+        contacts::ask(network.clone(), contact, listen.ip().is_loopback(), own)
     }
 
     /// Swaps notices with `peer`, and says whether it then has all of ours, with their lists.

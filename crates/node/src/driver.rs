@@ -306,7 +306,8 @@ impl<T: Tap> Driver<T> {
             self.tap.execute(&mut self.transport, &self.node, op);
         }
         while let Some(contact) = self.node.poll_contact() {
-            self.asking.spawn(self.transport.ask_contact(contact));
+            self.asking
+                .spawn(self.transport.ask_contact(contact, self.node.own_contact().cloned()));
         }
         // The node also learns notices from its section's state, and from the stable contacts.
         if self.node.notices().versions().is_ahead_of(self.notices.borrow().versions()) {

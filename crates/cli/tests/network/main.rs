@@ -27,6 +27,7 @@ mod gateway;
 mod history;
 mod keeping;
 mod lost;
+mod moves;
 mod names;
 mod notices;
 mod old_disk;

@@ -154,7 +154,7 @@ async fn offer_lists(
 /// if the contacts are slow or down.
 pub async fn seek_checkpoint(shared: Arc<Shared>, peers: Vec<Peer>) -> Answered {
     let (network, is_local) = (&shared.config.network, shared.config.listen.ip().is_loopback());
-    let ask = |contact| contacts::ask(network.clone(), contact, is_local);
+    let ask = |contact| contacts::ask(network.clone(), contact, is_local, None);
     let named = shared.relays.latest().root().contacts.clone();
     let mut answers = FuturesUnordered::from_iter(named.into_iter().map(ask));
     let mut first = pin!(async {

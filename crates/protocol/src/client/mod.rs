@@ -234,6 +234,11 @@ impl Client {
         self.settle();
     }
 
+    /// Takes the `contact` that a node has left with this client as its stable contact.
+    pub fn handle_caller(&mut self, contact: crate::Contact) {
+        self.shared.resolver.take_new_address(contact);
+    }
+
     /// What this client would answer as a stable contact: adults of the sections that it has seen.
     pub fn directions(&mut self) -> Directions {
         let Shared { resolver, nonces, .. } = &mut self.shared;

@@ -40,6 +40,12 @@ impl Directions {
         format!("/.well-known/sectionstore/{}", network.id())
     }
 
+    /// The header in which a node that asks gives its own [`Contact`], as a word of the kind [`Self::CALLER_WORD`].
+    /// Were all nodes to move at once, nobody could otherwise dial anybody. A stable contact may ignore it.
+    pub const CALLER_HEADER: &str = "sectionstore-contact";
+    /// See [`Self::CALLER_HEADER`].
+    pub const CALLER_WORD: &str = "contact";
+
     /// Keeps no more than an honest answer has.
     pub fn new(notices: &Notices, peers: impl IntoIterator<Item = Peer>) -> Self {
         let is_small = |peer: &Peer| codec::encoded_len(&peer.reach) <= Contact::MAX_REACH_BYTES;

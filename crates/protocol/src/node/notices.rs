@@ -5,7 +5,7 @@ use super::chain::Chain;
 use super::missed_notices::MissedNotices;
 use crate::disk::{DiskOp, Record};
 use crate::lookup::Directions;
-use crate::{Notices, Peer, Time};
+use crate::{Contact, Notices, Peer, Time};
 
 impl Node {
     /// Takes notices that the driver has come by. Only what is later and authentic counts.
@@ -48,6 +48,11 @@ impl Node {
     /// The next stable contact to ask. Each gets exactly one [`Self::handle_directions`].
     pub fn poll_contact(&mut self) -> Option<String> {
         self.contacts.poll()
+    }
+
+    /// What the node leaves with a stable contact that it asks.
+    pub fn own_contact(&self) -> Option<&Contact> {
+        self.chain.resolver.book().get(&self.chain.key())
     }
 
     /// Takes a stable contact's answer, or the default if it gave none.
