@@ -69,6 +69,8 @@ pub struct Driver<T> {
     /// Whether the state machine has been told to leave, for whichever reason.
     is_leaving: bool,
     advertise: Vec<SocketAddr>,
+    /// Its ticket's, which show by which of the machine's addresses the network is reached.
+    first_peers: Vec<sectionstore_protocol::Peer>,
     /// Whether it listens on loopback, and so sends nothing elsewhere.
     is_local: bool,
     port_check: PortCheck,
@@ -102,6 +104,7 @@ impl<T: Tap> Driver<T> {
 
         let is_local = listen(config, &store).ip().is_loopback();
         let Store { network, identity, .. } = store;
+        let first_peers = identity.invite.ticket.peers.clone();
         let is_first_start =
             journal.head.is_none() && identity.key.public() != network.genesis().founder;
         // A key from `node key` counts as a copy until the node has joined, which is no news.
@@ -118,7 +121,7 @@ impl<T: Tap> Driver<T> {
             directions.send_modify(|(path, _)| *path = Directions::path(&network));
         }
         let address = identity.invite.invitation().address(&network);
-        let reach = reach(&transport, &config.advertise);
+        let reach = reach(&transport, &config.advertise, &first_peers);
         info!(%address, sockets = ?reach.sockets, chunks = chunks.len(), "starting");
         let status = Status {
             pid: std::process::id(),
@@ -163,6 +166,7 @@ impl<T: Tap> Driver<T> {
             meter,
             is_leaving: false,
             advertise: config.advertise.clone(),
+            first_peers,
             is_local,
             port_check: PortCheck::default(),
             epoch: Instant::now(),
@@ -488,7 +492,7 @@ impl<T: Tap> Driver<T> {
     }
 
     fn follow_reach(&mut self) {
-        let reach = reach(&self.transport, &self.advertise);
+        let reach = reach(&self.transport, &self.advertise, &self.first_peers);
         let differs = |s: &Status| s.sockets != reach.sockets || s.relay != reach.relay;
         if !reach.is_empty() && differs(&self.status.borrow()) {
             info!(sockets = ?reach.sockets, relay = ?reach.relay, "the node has moved");

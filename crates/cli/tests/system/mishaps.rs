@@ -102,3 +102,26 @@ fn a_date_that_jumps_to_before_1970_during_a_handshake_aborts_nothing() {
         assert!(!said.contains("panicked"), "it aborts: {said}");
     }
 }
+
+#[test]
+fn a_node_names_its_public_address_although_its_machine_has_many_bridges() -> Result<()> {
+    let internet = Internet::new()?;
+    let (first, second) = (internet.server()?, internet.server()?);
+    let _founder = found(&first, "")?;
+    let invite = first.run("sectionstore steward invite")?;
+    second.run(
+        "for n in $(seq 8); do
+           ip link add in$n type veth peer name out$n; ip address add 10.9$n.0.1/16 dev in$n
+           ip link set in$n up; ip link set out$n up
+         done",
+    )?;
+    let _node = second
+        .spawn(&format!("exec sectionstore node --dir node --invite {invite}"), "bridged.log");
+    let sockets = wait_for("its six sockets", || {
+        let status: serde_json::Value = serde_json::from_str(&second.run("cat node/status.json")?)?;
+        anyhow::ensure!(status["sockets"][5].is_string(), "{status}");
+        Ok(status["sockets"].to_string())
+    })?;
+    assert!(sockets.starts_with(&format!("[\"{}:", second.ip)), "{sockets}");
+    Ok(())
+}
