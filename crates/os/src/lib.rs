@@ -43,6 +43,10 @@ pub fn can_be_private(path: &Path) -> io::Result<bool> {
 pub fn advice(error: &io::Error) -> &'static str {
     /// `EIO`, which has no kind of its own.
     const FAULT: Option<i32> = Some(5);
+    /// Linux's `ENOLCK`, which has none either.
+    const NO_LOCKS: Option<i32> = Some(37);
+    const CANNOT: &str =
+        ": its disk cannot lock or sync files, so use a disk of this machine, and no network share";
     match error.kind() {
         io::ErrorKind::ReadOnlyFilesystem => {
             ": unlock the disk and mount it for writing, or use another. One that has become read-only by \
@@ -55,6 +59,11 @@ pub fn advice(error: &io::Error) -> &'static str {
             ": free some space on its disk"
         }
         io::ErrorKind::NotFound => ": check the path, and that its disk is plugged in",
+        io::ErrorKind::StaleNetworkFileHandle => {
+            ": mount its network share again, or better, use a disk of this machine"
+        }
+        io::ErrorKind::Unsupported if error.raw_os_error().is_some() => CANNOT,
+        _ if cfg!(target_os = "linux") && error.raw_os_error() == NO_LOCKS => CANNOT,
         _ if cfg!(unix) && error.raw_os_error() == FAULT => {
             ": plug its disk in again, and replace the disk if this goes on"
         }

@@ -13,7 +13,14 @@ pub const HOW_TO_MAKE_PRIVATE: &str = "run chmod 600 on it";
 
 /// Makes the names in `dir` durable.
 pub fn sync_dir(dir: &Path) -> io::Result<()> {
-    File::open(dir)?.sync_all()
+    File::open(dir)?.sync_all().map_err(|error| match error.kind() {
+        kind @ (io::ErrorKind::InvalidInput | io::ErrorKind::Unsupported) => io::Error::new(
+            kind,
+            "its disk cannot sync a folder, so a loss of power could lose files: use a disk of this \
+             machine, and no network share",
+        ),
+        _ => error,
+    })
 }
 
 /// Gives a file that is durable already another name, durably, in place of any file that has it.

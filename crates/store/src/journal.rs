@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::io::ErrorKind::{InvalidData, UnexpectedEof};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -489,8 +490,8 @@ pub(crate) fn explain(path: &Path) -> impl Fn(redb::Error) -> StoreError {
         redb::Error::Io(error) if error.get_ref().is_some_and(|it| it.is::<codec::Malformed>()) => {
             StoreError::Unfamiliar(path.into(), error.to_string())
         }
-        // That is how redb reports a file which is not a database at all.
-        redb::Error::Io(error) if error.kind() != std::io::ErrorKind::InvalidData => {
+        // That is how redb reports a file which is not a database at all, or has lost its end.
+        redb::Error::Io(error) if !matches!(error.kind(), InvalidData | UnexpectedEof) => {
             StoreError::at(path)(error)
         }
         error @ (redb::Error::Io(_) | redb::Error::Corrupted(_)) => {

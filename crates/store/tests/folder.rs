@@ -286,6 +286,31 @@ fn a_damaged_journal_is_an_error() {
 }
 
 #[test]
+fn a_journal_that_has_lost_its_end_opens_whole_or_is_called_damaged_wherever_the_cut_lies() {
+    let (dir, mut store) = fresh();
+    for generation in 0..20 {
+        let head = Record::Head(Section::genesis(&cast().network));
+        store.journal.append(&[head, Record::Cleared(generation)]).unwrap();
+    }
+    let journal = dir.path().join("journal.redb");
+    let left_open = fs::read(&journal).unwrap();
+    drop(store);
+    for sound in [fs::read(&journal).unwrap(), left_open] {
+        for len in (0..sound.len()).rev().step_by(2048).skip(1).take(80).map(|last| last + 1) {
+            fs::write(&journal, &sound[..len]).unwrap();
+            match Store::open(dir.path(), None).and_then(|mut it| it.journal.load()) {
+                Ok(loaded) => {
+                    assert!(loaded.is_copy || loaded.cleared_at == Some(19), "{len} bytes")
+                }
+                Err(error) => {
+                    assert!(matches!(error, StoreError::Damaged(..)), "{len} bytes: {error}")
+                }
+            }
+        }
+    }
+}
+
+#[test]
 fn a_vote_with_a_flipped_bit_is_an_error_and_never_another_vote() {
     let ((dir, mut store), network) = (fresh(), cast().network);
     let slot = Section::genesis(&network).slot();

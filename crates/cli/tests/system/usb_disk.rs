@@ -29,6 +29,21 @@ impl Drop for Plugged<'_> {
 }
 
 #[test]
+fn a_node_on_a_share_that_cannot_sync_a_folder_or_lock_a_file_says_so() -> Result<()> {
+    let shell = Shell::new();
+    shell.run("steward init --address 127.0.0.1:4919")?;
+    shell.write("invite", shell.run("steward invite")?);
+    for (call, error) in [("fsync", "EINVAL"), ("fsync", "EOPNOTSUPP"), ("flock", "ENOLCK")] {
+        let said = shell.script(&format!(
+            "mkdir {error}; ! timeout 60 strace -fo trace -e trace={call} -e inject={call}:error={error} \
+             sectionstore node --dir {error} --invite invite --listen 127.0.0.1:0 2>&1"
+        ))?;
+        assert!(said.lines().last().is_some_and(|it| it.contains("no network share")), "{said}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_node_runs_on_a_disk_without_permissions_and_carries_on_after_it_was_unplugged() -> Result<()> {
     let network = Network::start(BINARY, "--nodes 5 --elders 4")?;
     let shell = Shell::of(&network);
