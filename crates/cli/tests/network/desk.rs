@@ -98,6 +98,7 @@ fn open_desk(shell: &Shell, network: &Network, options: &str) -> Result<(Job, St
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn a_lost_journal_is_mended_with_the_same_invite_but_a_revoked_or_running_nodes_is_not_replaced()
 -> Result<()> {
     let network = start("--nodes 5 --elders 4 --gateways 0");
