@@ -49,6 +49,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [ready.md](ready.md) | A new set of elders is seated once a quorum of it is ready. |
 | [admission.md](admission.md) | Invites, the founder's key, stamps and tickets. |
 | [notice.md](notice.md) | Three keys, revocation, and tickets that last. |
+| [ask-the-steward.md](ask-the-steward.md) | Which undone withdrawals go down again, and which grants a rebuild keeps. |
 | [merges.md](merges.md) | Merging without rollback. |
 | [missed-splits.md](missed-splits.md) | A child that never heard of its split. |
 | [forks.md](forks.md) | Telling a rival from an old entry. |

@@ -1,5 +1,7 @@
 # `--overrule` in a backup withdrew an undone record again
 
+**Closed in 0.6.0.** `withdraw --again` and `replace-key steward` list what is undone, and sign nothing without `--take-down`: see [the decision](../ask-the-steward.md). The rest is the history.
+
 **Found** by an independent test of the operator's tools. `revoke --overrule` took a record down whose withdrawal had been undone since the backup, and said nothing.
 
 **Cause.** The new list was the union of the folder's and the network's.

@@ -1,5 +1,7 @@
 # A rebuild takes a grant's name
 
+**Closed in 0.6.0.** A rebuild keeps a grant only if staff show it, or state its name: see [the decision](../ask-the-steward.md). The rest is the history.
+
 Found by an independent test of the steward's commands, at 71c9db53.
 
 **How it showed.** A grant with a name had published only to its register. A rebuild listed it as kept, and `put --into` its name then failed as revoked.

@@ -376,7 +376,7 @@ def provinces(net):
         puts('thief', patience=5)
         time.sleep(10)
         net.phase('the root replaces the key')
-        act = surely(lambda: net.steward('undo', 'replace-key', 'steward', '--lift', files=files))
+        act = surely(lambda: net.steward('undo', 'replace-key', 'steward', '--lift', '--take-down', 'all', files=files))
         net.note('steward', **{**act, 'kind': 'revoke', 'grant': 'thief', 'files': [], 'chunks': []})
         time.sleep(21)
         newly_read('D52')

@@ -102,7 +102,7 @@ def staff(net: Network, cases: list[Event], revoked: Party, signers: list[Party]
     shutil.copytree(net.work + '/steward', net.work + '/thief', ignore=shutil.ignore_patterns('root-key'))
     withdraw(cases[4], '--dir', 'thief', who='thief')
     time.sleep(15)
-    lifted = do('undo', 'replace-key', 'steward', '--lift', files=[cases[4]['files']['a']])
+    lifted = do('undo', 'replace-key', 'steward', '--lift', '--take-down', 'all', files=[cases[4]['files']['a']])
     net.note('steward', **{**lifted, 'kind': 'revoke', 'grant': 'forged', 'files': [], 'chunks': []})
 
     def listing() -> Event:

@@ -2,3 +2,6 @@
 //!
 //! Nothing here touches a file, a key or the network, so every rule is tested in memory. The
 //! binary's `steward` commands gather the facts, ask here, and then sign, deliver and print.
+
+pub mod grants;
+pub mod undos;

@@ -61,6 +61,12 @@ pub fn adopters(steward: &Steward) -> Vec<PublicKey> {
     earlier.map(|entry| PublicKey(entry.item())).chain([grant(steward).public()]).collect()
 }
 
+/// The same with every grant that a rebuilt ledger knows nothing of. That is for withdrawals, which can be undone.
+pub fn possible_adopters(steward: &Steward) -> Vec<PublicKey> {
+    let unclaimed = ledger::read(&steward.dir, Issued::is_unclaimed).unwrap_or_default();
+    unclaimed.iter().map(|entry| PublicKey(entry.item())).chain(adopters(steward)).collect()
+}
+
 fn grant(Steward { network, key, .. }: &Steward) -> Grant {
     let secret = Hash::of("adoption", &<[u8; 32]>::from(key.secret.clone()));
     Grant::issue(network, key, secret.0.into())

@@ -44,7 +44,8 @@ impl Kept {
             line += 1;
             // Whoever has the old key can work out this grant's secret. The new key adopts under its own.
             let is_adopters = entry.kind == "grant" && entry.label.as_deref() == Some(adopt::LABEL);
-            if is_adopters || entry.revoked.is_some() || revoked.contains(&item) {
+            let is_revoked = entry.revoked.is_some() || revoked.contains(&item);
+            if is_adopters || entry.is_unclaimed() || is_revoked {
                 all.remove(&item);
             } else {
                 let rank = Reverse((entry.kind == "grant", in_use.found.contains_key(&item), line));

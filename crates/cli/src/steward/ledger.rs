@@ -93,6 +93,11 @@ impl Issued {
         self.id.parse::<Address>().expect("ids are checked as they are read").0
     }
 
+    /// Whether it is a grant that only the network has shown.
+    pub fn is_unclaimed(&self) -> bool {
+        self.kind == "grant" && self.label.as_deref() == Some(super::rebuild::UNCLAIMED)
+    }
+
     /// Whether `id` is its own, or the key of its node.
     fn is_known_as(&self, id: &str) -> bool {
         self.id == id || [&self.node, &self.used_by].iter().any(|key| key.as_deref() == Some(id))

@@ -30,6 +30,7 @@ mod steps;
 mod suspects;
 mod takedown;
 mod undone;
+mod undos;
 mod via;
 mod zones;
 

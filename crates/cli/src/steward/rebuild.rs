@@ -1,4 +1,6 @@
 //! Making a lost steward's folder again from what the network shows. `replace-key steward` then gives it a key.
+//!
+//! Members are kept as they are found. A grant is kept only if staff name or show it.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -6,7 +8,8 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use sectionstore_client::Client;
 use sectionstore_protocol::notice::Item;
-use sectionstore_protocol::{Network, Ticket};
+use sectionstore_protocol::{Grant, Network, PublicKey, Ticket};
+use sectionstore_steward::grants::{self, Known};
 
 use super::announce::Announcement;
 use super::census::{self, Census};
@@ -15,14 +18,25 @@ use super::ledger::{self, Issued};
 use super::steps::RootSteps;
 use crate::access::Access;
 use crate::console::{count, note};
-use crate::secret;
+use crate::{secret, words};
+
+/// The ledger's label for a grant that was found in the network, and that staff have not named. No new key keeps it.
+pub const UNCLAIMED: &str = "found in the network, and not kept";
+
+/// What the steward has told the command.
+#[derive(Clone, Copy)]
+pub struct Told<'a> {
+    /// Those of `--keep-grant`.
+    pub grants: &'a [String],
+    pub may_be_partial: bool,
+    pub agrees: bool,
+}
 
 /// Makes the folder that `announcement` names, if the steward `agrees`. It appears whole or not at all.
 pub async fn folder(
     announcement: &Announcement,
     root: &RootSteps,
-    may_be_partial: bool,
-    agrees: bool,
+    Told { grants, may_be_partial, agrees }: Told<'_>,
 ) -> Result<()> {
     let Announcement { dir, overrule, lift, .. } = announcement;
     let advice = format!(
@@ -33,7 +47,8 @@ pub async fn folder(
     let ticket = announcement.ticket.clone().filter(|_| *overrule || *lift).context(advice)?;
     let access = Access::forgetful(ticket).quiet(&<_>::default())?;
     let given = access.ticket()?;
-    let opened = root.open(dir, &Network::new(given.genesis.clone())?)?;
+    let network = Network::new(given.genesis.clone())?;
+    let opened = root.open(dir, &network)?;
     ensure!(opened.gathered().is_none(), "name the folder that has gathered that file, with --dir");
     let look = async |client: &Client| {
         Ok((census::take(client, may_be_partial, *lift).await?, client.ticket().await?.peers))
@@ -43,11 +58,14 @@ pub async fn folder(
     // The root's last list has the terms of what is on it.
     let is_new = |item: &&Item| notices.contains(&notices.root().kept, item) != Some(true);
     allow_unsure(census.unsure.iter().filter(is_new).count(), may_be_partial)?;
-    describe(&census.found);
+    let mut found = census.found;
+    disown(found.iter_mut().filter(|(item, _)| is_new(item)).map(|(_, entry)| entry));
+    let claimed = claim(&network, &found, grants)?;
+    found.extend(claimed);
+    describe(&found);
     notices.steward().relays.iter().for_each(|it| note(format_args!("relay   {}", it.socket)));
     note(
-        "Invites that have not been used lately cannot be found, nor grants that have published to no name or \
-         register. Those become void, and must be issued again.",
+        "Invites that have not been used lately cannot be found. Those become void, and must be issued again.",
     );
     if !notices.root().kept.pieces().is_empty() {
         note(
@@ -65,9 +83,8 @@ pub async fn folder(
     let listed = |list| notices.items(list).map(|item| census::line("unknown", *item));
     let revoked = listed(&notices.steward().revoked)
         .map(|it| Issued { revoked: Some(ledger::today()), ..it });
-    let lines = Vec::from_iter(
-        listed(&notices.root().kept).chain(census.found.into_values()).chain(revoked),
-    );
+    let lines =
+        Vec::from_iter(listed(&notices.root().kept).chain(found.into_values()).chain(revoked));
     let (first, rest) = lines.split_first().context("every member is revoked: add --lift")?;
     let dir = std::path::absolute(dir)?;
     let parent = dir.parent().context("name a new folder with --dir")?;
@@ -84,12 +101,12 @@ pub async fn folder(
     sectionstore_os::rename(&draft, &dir).with_context(cannot)
 }
 
-/// Adds to the ledger in `dir` what it lacks of `census`, if the steward `agrees`.
+/// Adds to the ledger in `dir` what it lacks of `census` and of the steward's grants, if the steward `agrees`.
 pub fn complete_ledger(
     dir: &Path,
+    network: &Network,
     census: &Census,
-    may_be_partial: bool,
-    agrees: bool,
+    Told { grants, may_be_partial, agrees }: Told,
 ) -> Result<()> {
     let mut lacking = census.found.clone();
     ledger::scan(dir, |entry| {
@@ -100,9 +117,50 @@ pub fn complete_ledger(
         census.unsure.iter().filter(|it| lacking.contains_key(*it)).count(),
         may_be_partial,
     )?;
+    disown(lacking.values_mut());
+    let listed = ledger::read(dir, |entry| entry.kind == "grant" || entry.revoked.is_some())?;
+    let mut all = lacking.clone();
+    all.extend(listed.into_iter().map(|entry| (entry.item(), entry)));
+    lacking.extend(claim(network, &all, grants)?);
+    if lacking.is_empty() {
+        return Ok(());
+    }
     describe(&lacking);
     ensure!(agrees, "nothing is replaced yet: add --yes");
     ledger::append(dir, &Vec::from_iter(lacking.into_values()))
+}
+
+/// Marks the grants among `entries` as [`UNCLAIMED`].
+fn disown<'a>(entries: impl Iterator<Item = &'a mut Issued>) {
+    entries.filter(|it| it.kind == "grant").for_each(|it| it.label = Some(UNCLAIMED.into()));
+}
+
+/// The ledger's new lines for the grants that are `given`, but for those that `entries` keep or revoke already.
+fn claim(
+    network: &Network,
+    entries: &BTreeMap<Item, Issued>,
+    given: &[String],
+) -> Result<BTreeMap<Item, Issued>> {
+    let found = entries.values().filter(|it| it.kind == "grant").map(|it| Known {
+        key: PublicKey(it.item()),
+        name: it.name.as_ref().and_then(|name| name.parse().ok()),
+    });
+    let (found, mut claimed) = (Vec::from_iter(found), BTreeMap::new());
+    for given in given {
+        let Known { key, name } = match words::parse::<Grant>("grant", given) {
+            Ok(grant) => {
+                ensure!(grant.verify(network), "that grant is another network's, or forged");
+                Known { key: grant.public(), name: grant.name().cloned() }
+            }
+            // It may be a secret that was cut short.
+            Err(_) => grants::named(&found, given).with_context(|| format!("{given:.20}"))?,
+        };
+        if entries.get(&key.0).is_none_or(|it| it.is_unclaimed() && it.revoked.is_none()) {
+            let name = name.map(|name| name.to_string());
+            claimed.insert(key.0, Issued { name, ..census::line("grant", key.0) });
+        }
+    }
+    Ok(claimed)
 }
 
 /// So many `invites` stay good only if they name no zone and no node's key.
@@ -116,17 +174,19 @@ fn allow_unsure(invites: usize, may_be_partial: bool) -> Result<()> {
 
 fn describe(found: &BTreeMap<Item, Issued>) {
     let grants = Vec::from_iter(found.values().filter(|entry| entry.kind == "grant"));
+    let void = grants.iter().filter(|grant| grant.is_unclaimed()).count();
     note(format_args!(
-        "The ledger gets {} and {} from the network. If the old key was stolen, some may be its thief's: \
-         revoke those afterwards.",
+        "The ledger gets {} and {}. If the old key was stolen, some invites may be its thief's: revoke those \
+         afterwards.",
         count(found.len() - grants.len(), "invite"),
         count(grants.len(), "grant")
     ));
     grants.iter().for_each(note);
-    if grants.iter().any(|grant| grant.name.is_none()) {
-        note(
-            "The network shows a grant's name only once it has published there. Grants that are listed with none \
-             lose their name, if they had one: give those publishers a new grant.",
-        );
+    if void > 0 {
+        note(format_args!(
+            "The new key ends {} that you have not named. What those have saved stays. Add --keep-grant for each \
+             that you know to be yours, or give its publisher a new one afterwards.",
+            count(void, "grant")
+        ));
     }
 }

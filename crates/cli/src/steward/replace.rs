@@ -9,7 +9,7 @@ use sectionstore_client::checkpoint::Service;
 use sectionstore_protocol::notice::{
     Epoch, Item, List, Piece, RoleKey, SecondKey, StewardKey, StewardNotice, Versions,
 };
-use sectionstore_protocol::{Notices, SecretKey, codec};
+use sectionstore_protocol::{Network, Notices, SecretKey, codec};
 
 use super::announce::Announcement;
 use super::census::{self, Census};
@@ -23,6 +23,7 @@ use super::revoke::sign_revocations;
 use super::steps::{self, Draft, Gathered, Root, RootSteps};
 use super::takedown::{Withdrawals, undelivered};
 use super::undone::Undone;
+use super::undos::TakeDown;
 use super::{rebuild, second_key};
 use crate::access::Access;
 use crate::console::{Console, count, note, quoted};
@@ -43,9 +44,15 @@ pub struct ReplaceKey {
     /// Do it, and do not only say what would happen
     #[arg(long)]
     yes: bool,
-    /// Also keep the members and publishers that the ledger lacks, as when it is from an old backup
+    /// Also keep the members that the ledger lacks, as when it is from an old backup
     #[arg(long, requires = "ticket")]
     keep_members: bool,
+    /// Also keep this grant, which the ledger lacks: the grant, its file, or the digits that this command lists,
+    /// with =NAME or only = if it lists no name. It may be repeated
+    #[arg(long, value_name = "GRANT")]
+    keep_grant: Vec<String>,
+    #[command(flatten)]
+    take_down: TakeDown,
     /// Go on although some section has no quorum, or does not say which invites and grants are in use there
     #[arg(long)]
     partial: bool,
@@ -68,7 +75,7 @@ impl ReplaceKey {
     pub async fn run(self, console: Console) -> Result<()> {
         let (dir, is_stewards) = (&self.announcement.dir, self.whose == KeyRole::Steward);
         if is_stewards && secret::is_vacant(dir) {
-            rebuild::folder(&self.announcement, &self.root, self.partial, self.agrees()).await?;
+            rebuild::folder(&self.announcement, &self.root, self.rebuilding()).await?;
         }
         let _locks = (lock(dir)?, is_stewards.then(|| stop_issuing(dir)).transpose()?);
         // The old key is not needed, and may be lost.
@@ -123,6 +130,7 @@ impl ReplaceKey {
                 let kept = match root.gathered() {
                     Some(draft) => (draft.next.kept.clone(), draft.pieces.clone()),
                     None => self.choose_kept(
+                        &steward.network,
                         &members,
                         &census,
                         &self.revoked(&steward.notices, &theirs),
@@ -153,6 +161,14 @@ impl ReplaceKey {
         signed.report(console, what)
     }
 
+    fn rebuilding(&self) -> rebuild::Told<'_> {
+        rebuild::Told {
+            grants: &self.keep_grant,
+            may_be_partial: self.partial,
+            agrees: self.agrees(),
+        }
+    }
+
     fn agrees(&self) -> bool {
         self.yes || self.root.are_apart()
     }
@@ -166,13 +182,15 @@ impl ReplaceKey {
     /// The root's list of what stays good. It says what that means for the `members`.
     fn choose_kept(
         &self,
+        network: &Network,
         members: &[Item],
         census: &Census,
         revoked: &BTreeSet<Item>,
     ) -> Result<(List, Vec<Piece>)> {
         let dir = &self.announcement.dir;
-        if self.keep_members {
-            rebuild::complete_ledger(dir, census, self.partial, self.agrees())?;
+        if self.keep_members || !self.keep_grant.is_empty() {
+            let found = if self.keep_members { census } else { &Census::default() };
+            rebuild::complete_ledger(dir, network, found, self.rebuilding())?;
         }
         let Kept { items, entries, left_out } =
             Kept::choose(dir, census, revoked, List::MAX_ITEMS)?;
@@ -213,29 +231,25 @@ impl ReplaceKey {
     ) -> Result<()> {
         // Only the steward can tell whether what this folder lacks is a thief's, or the folder is old.
         let own = steward.notices.clone();
-        let mut withdrawn = Vec::from_iter(own.items(own.withdrawn()));
+        // A damaged record must not hold up the cure for a theft.
+        let mut record = Withdrawals::load(&steward.dir).ok();
+        let mut withdrawn =
+            self.take_down.settle(record.as_mut().unwrap_or(&mut <_>::default()), &own, theirs)?;
         if self.announcement.overrule {
             withdrawn.extend(theirs.items(theirs.withdrawn()));
         }
-        // A damaged record must not hold up the cure for a theft.
-        let again = Withdrawals::load(&steward.dir).map(|it| it.taken_down_again(&own, theirs));
-        again.unwrap_or_default().iter().for_each(|it| note(format_args!("Careful: {it}")));
         steward.take_roots(theirs);
-        name_next_steward(
-            steward,
-            root,
-            next,
-            &own,
-            kept,
-            List::new(withdrawn.into_iter().copied()),
-        )?;
+        name_next_steward(steward, root, next, &own, kept, List::new(withdrawn))?;
         let (Steward { notices, network, key, .. }, revision) =
             (&mut *steward, Withdrawals::revision_over(&own, theirs));
         if self.announcement.overrule && revision > own.steward().revision {
             notices.amend_steward(network, &key.secret, |notice| notice.revision = revision)?;
         }
         sign_revocations(steward, Vec::from_iter(self.revoked(&own, theirs)))?;
-        let undone = [theirs, &own].map(|old| Undone::by(&steward.notices, old, &steward.network));
+        let [of_theirs, of_own] =
+            [theirs, &own].map(|old| Undone::by(&steward.notices, old, &steward.network));
+        // The steward has just said which of the folder's own withdrawals end.
+        let undone = [of_theirs, of_own.but_for_chunks()];
         if let Some(lifted) = undone.iter().find_map(Undone::lifted) {
             let is_lifted =
                 |entry: &Issued| undone.iter().any(|it| it.revoked.contains(&entry.item()));
@@ -251,6 +265,7 @@ impl ReplaceKey {
             "nothing is replaced yet: check that this is the newest ledger, and add --yes"
         );
         undone.iter().try_for_each(|undone| undone.refuse(self.announcement.lift))?;
+        record.iter().try_for_each(|record| record.save(&steward.dir))?;
         Withdrawals::note_doubt(steward, &own, theirs)?;
         // The key first: a notice that names a key which was never stored would need another replacement.
         secret::replace(&steward.dir.join(KEY_FILE), &codec::to_word(KEY_WORD, &steward.key))

@@ -74,6 +74,12 @@ impl Undone {
         Self { withdrawn: BTreeSet::new(), is_partial, revision: false, ..self }
     }
 
+    /// The same without the chunks that are known to be served again.
+    pub fn but_for_chunks(mut self) -> Self {
+        self.withdrawn.clear();
+        self
+    }
+
     /// The same without doubts about lists that have not come.
     pub fn but_for_missing_lists(self) -> Self {
         Self { is_partial: [false; 2], ..self }

@@ -159,7 +159,9 @@ fn the_root_key_and_a_ticket_make_a_lost_folder_again() -> Result<()> {
     office.script("mv steward lost")?;
 
     staff.fails("steward replace-key steward --yes", "--overrule make it again");
-    staff.in_three_steps("replace-key steward --overrule", "It withdraws 1 chunk")?;
+    office.write("grant", staff.network.dev()?.grant);
+    let rebuild = "replace-key steward --overrule --keep-grant grant";
+    staff.in_three_steps(rebuild, "It withdraws 1 chunk")?;
     assert_eq!(staff.notices()?.steward(), before.steward());
     let _sleeper = office.spawn("node --dir sleeper", "again.log");
     let _new = join(office, "new-node", &office.run("steward invite")?);
@@ -174,6 +176,32 @@ fn the_root_key_and_a_ticket_make_a_lost_folder_again() -> Result<()> {
     }
     office.run("steward withdraw sample/page --yes")?;
     staff.await_failure(&get, "taken down")
+}
+
+#[test]
+fn a_rebuild_keeps_only_the_grants_that_staff_name_or_show_and_each_with_its_name() -> Result<()> {
+    let staff = Staff::new()?;
+    let office = &staff.office;
+    let [_, named, stranger] = ["shown", "named", "stranger"].map(|name| {
+        office.write(name, office.run(&format!("steward grant --name {name}")).unwrap());
+        let put = format!("echo {name} | sectionstore put - --grant {name} --listing-patience 360");
+        let link = office.script(&put).unwrap();
+        let id = office.json(&format!("steward ledger {name}")).unwrap()["entries"][0]["id"].take();
+        (link, id.as_str().unwrap()[..8].to_owned())
+    });
+    office.script("mv steward lost; echo a page > page")?;
+    let key = staff.safe.path("root-key");
+    let rebuild = format!("steward replace-key steward --overrule --root-key {}", key.display());
+    staff.fails(&rebuild, &format!("grant   {}", stranger.1));
+    staff.fails(&format!("{rebuild} --yes --keep-grant {}", named.1), "add =NAME");
+    office.run(&format!("{rebuild} --yes --keep-grant shown --keep-grant {}=named", named.1))?;
+
+    staff.await_failure("put new --grant stranger", "been revoked")?;
+    assert_eq!(office.run(&format!("get {} -o -", stranger.0))?, "stranger");
+    for name in ["shown", "named"] {
+        office.run(&format!("put page --into {name}/page --grant {name}"))?;
+    }
+    Ok(())
 }
 
 #[test]

@@ -26,6 +26,7 @@ use crate::steward::announce::store_and_deliver;
 use crate::steward::folder::Steward;
 use crate::steward::rivals::Check;
 use crate::steward::session::SharedFlags;
+use crate::steward::undos::TakeDown;
 use crate::steward::{adopt, ledger};
 
 /// How long a withdrawal, which may be urgent, looks into its chunks for those that must stay readable.
@@ -41,6 +42,8 @@ pub struct Withdraw {
     /// Spare this record too, from now on and until it is withdrawn by this link
     #[arg(long, value_name = "LINK", conflicts_with = "list")]
     spare: Vec<Link>,
+    #[command(flatten)]
+    take_down: TakeDown,
     /// Sign even if the network has a later notice than this folder. What that revokes or withdraws stays so
     #[arg(long)]
     overrule: bool,
@@ -93,13 +96,14 @@ impl Withdraw {
         let is_behind = theirs.versions().steward > steward.notices.versions().steward
             || withdrawals.is_behind(&theirs);
         let takedowns = in_force(client, theirs.clone(), &steward.notices).await?;
+        let own = steward.notices.clone();
         steward.catch_up(&theirs, self.overrule)?;
         withdrawals.may_lack_spares = !self.action.again
             && (withdrawals.may_lack_spares
                 || withdrawals.may_be_behind(&theirs)
                 || withdrawals.is_behind(&steward.notices));
         withdrawals.offline_since.take_if(|_| self.action.again);
-        let mut of_others = Vec::from_iter(self.meet_undos(&mut withdrawals, &theirs));
+        let mut of_others = Vec::from_iter(self.meet_undos(&mut withdrawals, &own, &theirs)?);
         let recorded = withdrawals.withdrawn();
         let kept = self.kept_manifests(client, &takedowns);
         let client = &kept.clone().map_or_else(|| client.clone(), |it| client.reading_from(it));
@@ -114,7 +118,7 @@ impl Withdraw {
         // What is signed again stays as it is, and a chunk that no node gives is of no use to any record.
         let seeks = !self.action.again && self.action.chunks.is_empty();
         let nameless = seeks.then(|| Seeking {
-            adopters: adopt::adopters(&steward),
+            adopters: adopt::possible_adopters(&steward),
             disowned: withdrawals.all.iter().filter_map(|it| it.written_by).collect(),
             patience: self.force.then_some(SIFTING),
             ..Seeking::default()
@@ -197,14 +201,18 @@ impl Withdraw {
     }
 
     /// Only `--again` signs what has been undone in the network, whose notices are `theirs`. Gives the warning.
-    fn meet_undos(&self, withdrawals: &mut Withdrawals, theirs: &Notices) -> Option<String> {
-        let followed = withdrawals.follow_undos(theirs);
+    fn meet_undos(
+        &self,
+        withdrawals: &mut Withdrawals,
+        own: &Notices,
+        theirs: &Notices,
+    ) -> Result<Option<String>> {
         if self.action.again {
-            return withdrawals.take_back(None);
-        } else if self.action.undo.is_some() {
-            withdrawals.take_back(self.action.undo);
+            return self.take_down.settle(withdrawals, own, theirs).map(|_| None);
         }
-        followed
+        let followed = withdrawals.follow_undos(theirs);
+        self.action.undo.inspect(|number| withdrawals.take_back(Some(*number)));
+        Ok(followed)
     }
 
     /// However this ends, the folder has a record of all that may be withdrawn, and the same command finishes it.

@@ -28,7 +28,6 @@ pub const UNRECORDED: &str = "chunks that were withdrawn with another copy of th
 /// How a withdrawal of lost chunks begins to describe itself. No name has a space.
 pub const LOST: &str = "chunks by address";
 const STAYS_UNDONE: &str = "That stays so, until `steward withdraw --again` takes it down.";
-const DOWN_AGAIN: &str = "This takes that down again, until `steward withdraw --undo`.";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Withdrawals {
@@ -373,20 +372,24 @@ impl Withdrawals {
     /// Sets those aside, so that they are not signed again unasked. Gives the warning.
     pub fn follow_undos(&mut self, theirs: &Notices) -> Option<String> {
         let ended = self.ended_by(theirs)?;
+        self.set_aside_served(theirs);
+        Some(format!("{ended}. {STAYS_UNDONE}"))
+    }
+
+    /// Sets aside all that nodes serve, if their notices are `theirs`.
+    pub fn set_aside_served(&mut self, theirs: &Notices) {
         let is_over = |it: &mut Withdrawal| it.is_ended_by(theirs) && it.is_wholly_ended_by(theirs);
         self.set_aside.extend(self.all.extract_if(.., is_over));
         for it in self.all.iter_mut().filter(|it| it.is_ended_by(theirs)) {
             let withdrawn = it.withdrawn.extract_if(.., |chunk| is_served(theirs, chunk)).collect();
             self.set_aside.push(Withdrawal { withdrawn, ..it.clone() });
         }
-        Some(format!("{ended}. {STAYS_UNDONE}"))
     }
 
-    /// Takes back the withdrawal with this `number` if it is set aside, or else all that are. Gives the warning.
-    pub fn take_back(&mut self, number: Option<u64>) -> Option<String> {
+    /// Takes back the withdrawal with this `number` if it is set aside, or else all that are.
+    pub fn take_back(&mut self, number: Option<u64>) {
         let back = self.set_aside.extract_if(.., |it| number.is_none_or(|one| one == it.number));
         let back = Vec::from_iter(back);
-        let ended = undone_elsewhere(back.iter())?;
         // The latest first, as a part may have been set aside before the rest.
         for it in back.into_iter().rev() {
             match self.all.iter_mut().find(|rest| rest.number == it.number) {
@@ -395,19 +398,6 @@ impl Withdrawals {
             }
         }
         self.all.sort_by_key(|it| it.number);
-        Some(format!("{ended}. {DOWN_AGAIN}"))
-    }
-
-    /// The warnings for a command that signs the folder's `own` list again, although `theirs` have ended a part.
-    pub fn taken_down_again(&self, own: &Notices, theirs: &Notices) -> Vec<String> {
-        // An earlier command has taken those undos over.
-        let over = self.all.iter().filter(|it| self.is_behind(own) && it.is_ended_by(own));
-        let returns = |chunk| is_served(theirs, chunk) && !is_served(own, chunk);
-        let again = self.all.iter().filter(|it| it.withdrawn.iter().any(returns));
-        let stays = undone_elsewhere(over.chain(&self.set_aside));
-        let again = undone_elsewhere(again).filter(|_| self.is_behind(theirs));
-        let warnings = [(stays, STAYS_UNDONE), (again, DOWN_AGAIN)].into_iter();
-        warnings.filter_map(|(ended, what)| Some(format!("{}. {what}", ended?))).collect()
     }
 
     pub fn lost(&self) -> BTreeSet<Address> {

@@ -241,6 +241,26 @@ fn a_replaced_key_adopts_no_more_and_what_it_has_adopted_still_spares() -> Resul
 }
 
 #[test]
+fn a_rebuilt_folder_ends_the_adopters_grant_and_withdraws_an_adopted_file() -> Result<()> {
+    let archive = Archive::new(&[])?;
+    let save = |name: &str, bytes| {
+        archive.scan(name, bytes)?;
+        let link = archive.save_unlisted(name)?;
+        archive.network.await_repair("every copy", || archive.shell.run("audit")).map(|_| link)
+    };
+    let scan = save("scan", 10_000)?;
+    archive.steward("adopt")?;
+    archive.steward("replace-key steward --overrule --dir rebuilt --root-key steward/root-key")?;
+    archive.has(&scan, "scan")?;
+    save("note", 100)?;
+    let said = archive.shell.script("! sectionstore steward adopt --yes 2>&1")?;
+    assert!(said.contains("the grant has been revoked"), "{said}");
+    let done = archive.shell.json(&format!("steward withdraw {scan} --yes --dir rebuilt"))?;
+    assert_eq!(done["withdrawn_chunks"], 3);
+    Ok(())
+}
+
+#[test]
 fn what_mv_and_rm_leave_behind_spares_nothing() -> Result<()> {
     let archive = Archive::new(&["letters"])?;
     ["all/a", "all/b", "all/c", "all/d"].into_iter().try_for_each(|name| archive.bag(name))?;

@@ -237,8 +237,9 @@ fn a_backup_that_overrules_withdraws_nothing_again_unless_it_names_that() -> Res
     assert_eq!(notices.withdrawn().pieces(), []);
     archive.has("letters/box/deed", "box/deed")?;
     for line in ["withdraw --again --dir backup", "replace-key steward --overrule --dir rekeyed"] {
-        let asked = archive.shell.script(&format!("! sectionstore steward {line} 2>&1"))?;
-        assert!(asked.contains("/box). This takes that down again"), "{asked}");
+        let asked = archive.shell.script(&format!("! sectionstore steward {line} --yes 2>&1"))?;
+        assert!(asked.contains("withdrawal 1 (letters@1/box)"), "{asked}");
+        assert!(asked.contains("add --take-down all"), "{asked}");
     }
     Ok(())
 }
@@ -277,19 +278,44 @@ fn only_again_takes_a_record_down_in_a_backup_whose_withdrawal_was_undone_since(
     assert!(
         archive.steward("withdraw --list --dir backup")?.contains("/box: undone from elsewhere")
     );
-    let said = archive.steward("withdraw --again --dir backup")?;
-    assert!(said.contains("/box). This takes that down again"), "{said}");
+    assert!(archive.steward("withdraw --again --dir backup").is_err());
+    archive.steward("withdraw --again --take-down 1 --dir backup")?;
     assert_eq!(down(), [true, false, true, false]);
     Ok(())
 }
 
-/// A thief's undo looks the same, and this command is the cure for that.
+/// A thief's undo looks the same, so only the steward can say.
 #[test]
-#[should_panic(expected = "it is taken down again")]
-fn a_new_key_in_a_backup_leaves_an_undone_withdrawal_undone() {
-    let archive = with_an_undo_since_the_backup().unwrap();
-    archive.steward("replace-key steward --overrule --dir backup").unwrap();
-    assert!(!withdraws(&archive, "box/scan").unwrap(), "it is taken down again");
+fn a_new_key_in_a_backup_takes_down_only_the_undone_withdrawals_that_it_is_told_to() -> Result<()> {
+    for (flags, down) in [
+        ("--overrule --take-down none", [false, false]),
+        ("--overrule --take-down 2", [false, true]),
+        ("--lift --take-down all", [true, true]),
+    ] {
+        let archive = with_an_undo_since_the_backup()?;
+        archive.steward("withdraw --undo 2")?;
+        let check = || ["box/scan", "other/scan"].map(|it| withdraws(&archive, it).unwrap());
+        assert!(archive.steward("replace-key steward --overrule --dir backup").is_err());
+        archive.steward(&format!("replace-key steward {flags} --dir backup"))?;
+        assert_eq!(check(), down, "{flags}");
+        // The answer stands.
+        archive.steward("withdraw --again --dir backup")?;
+        assert_eq!(check(), down, "{flags}");
+    }
+    Ok(())
+}
+
+#[test]
+fn no_lift_in_a_backup_takes_an_undone_withdrawal_down_unasked() -> Result<()> {
+    let archive = with_an_undo_since_the_backup()?;
+    let shell = &archive.shell;
+    shell.refuses("steward put-via --none --lift --dir backup", "has undone some");
+    shell.script(
+        "env -u SECTIONSTORE_TICKET sectionstore steward replace-key steward --yes --dir backup",
+    )?;
+    shell.refuses("steward announce backup/notice --lift", "add --take-down all");
+    archive.has("letters/box/scan", "box/scan")?;
+    shell.run("steward announce backup/notice --lift --take-down all").map(drop)
 }
 
 #[test]
@@ -328,8 +354,8 @@ fn a_backup_keeps_a_withdrawal_of_which_an_undo_has_freed_only_a_shared_file() -
     assert_eq!(down(), [false, false, true]);
     let said =
         archive.shell.script("! sectionstore steward replace-key steward --dir backup 2>&1")?;
-    assert!(said.contains("That stays so"), "{said}");
-    archive.steward("withdraw --again --dir backup")?;
+    assert!(said.contains("Partly undone in the network: withdrawal 2"), "{said}");
+    archive.steward("withdraw --again --take-down all --dir backup")?;
     assert_eq!(down(), [true; 3]);
     Ok(())
 }
@@ -369,11 +395,8 @@ fn a_new_key_names_an_undone_withdrawal_although_another_is_set_aside() {
         done
         ! sectionstore steward replace-key steward --overrule 2>&1";
     let said = archive.shell.script(script).unwrap();
-    assert!(said.contains("That stays so"), "{said}");
-    assert!(said.contains("takes that down again"), "it does not warn of the second");
-    for (warning, named) in [("stays so", [true, false]), ("down again", [false, true])] {
-        let line = said.lines().find(|line| line.contains(warning)).unwrap();
-        assert_eq!([1, 2].map(|it| line.contains(&format!("withdrawal {it} ("))), named, "{line}");
+    for number in [1, 2] {
+        assert!(said.contains(&format!("Undone in the network: withdrawal {number} (")), "{said}");
     }
 }
 
