@@ -4,4 +4,5 @@
 //! binary's `steward` commands gather the facts, ask here, and then sign, deliver and print.
 
 pub mod grants;
+pub mod revocation;
 pub mod undos;

@@ -158,6 +158,9 @@ impl ReplaceKey {
         let signed = self.announcement.finish(steward, &theirs, given).await?;
         // `announce` may yet refuse it, and have the key replaced again in another copy.
         root.note(&signed.steward.notices, signed.nodes > 0);
+        if is_stewards && !self.partial {
+            self.announcement.await_revocations(&signed).await?;
+        }
         signed.report(console, what)
     }
 

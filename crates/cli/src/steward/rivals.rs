@@ -35,10 +35,16 @@ const UNCHECKED: &str = "unchecked";
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct Patience {
-    /// Wait so long for the first section to confirm the notice, which spreads meanwhile
+    /// Wait so long for sections to adopt the notice, which spreads meanwhile
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     #[arg(env = "SECTIONSTORE_NOTICE_PATIENCE", hide_env_values = true)]
     patience: u64,
+}
+
+impl Patience {
+    pub fn duration(self) -> Duration {
+        Duration::from_secs(self.patience)
+    }
 }
 
 /// A command's last look at the network, before any node has its notice.
@@ -141,8 +147,8 @@ impl Unchecked {
 impl Check {
     /// Fails if the notice has been replaced, if it or an earlier one that is unchecked has replaced one
     /// unseen, or if the section does not tell.
-    pub async fn run(self, client: &Client, Patience { patience }: Patience) -> Result<()> {
-        let adoption = timeout(Duration::from_secs(patience), self.adoption(client)).await;
+    pub async fn run(self, client: &Client, patience: Patience) -> Result<()> {
+        let adoption = timeout(patience.duration(), self.adoption(client)).await;
         let Ok(section) = adoption else {
             bail!(
                 "the notice is delivered, but the first section has not confirmed it, so it may undo what \

@@ -654,3 +654,27 @@ fn a_link_is_searched_only_once_for_the_same_withdrawals() -> Result<()> {
         Ok(())
     })
 }
+
+#[test]
+fn revoke_names_a_section_that_has_not_adopted_it_and_succeeds_only_once_that_has() -> Result<()> {
+    let network = start_split("--gateways 0");
+    let map = network.settle()?;
+    let shell = Shell::of(&network);
+    shell.script(&format!("ln -s {}/steward steward", network.dir().display()))?;
+    shell.run("steward grant --label thief")?;
+    let last = map.sections.iter().max_by_key(|it| it.prefix.to_string()).unwrap();
+    let elders = last.elders.iter().take(2).map(|elder| network.node(elder));
+    let elders = elders.collect::<Result<Vec<_>>>()?;
+    elders.iter().try_for_each(|node| network.kill(node))?;
+
+    // On a busy machine the first section may miss so short a wait too.
+    let named = format!("may still take what is revoked: /{}.", last.prefix);
+    wait_until("the section to be named", || {
+        Ok(failure(&shell, "steward revoke thief --yes --patience 3").contains(&named))
+    })?;
+    wait_until("`announce` to name it too", || {
+        Ok(failure(&shell, "steward announce steward/notice --patience 3").contains(&named))
+    })?;
+    network.restart(&elders)?;
+    shell.run("steward announce steward/notice --patience 360").map(drop)
+}
