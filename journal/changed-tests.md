@@ -946,3 +946,5 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `a_new_key_in_a_backup_leaves_an_undone_withdrawal_undone` (expected failure) | Now `a_new_key_in_a_backup_takes_down_only_the_undone_withdrawals_that_it_is_told_to`, which passes, with each kind of answer. | not yet |
 | four tests of undos in `purges/old_copies.rs` | They expected the warning "This takes that down again". They now expect a refusal that names the same withdrawals, and then give `--take-down`. What ends up withdrawn is checked as before. | not yet |
 | `rebuild-takes-a-grants-name.py`, `rebuild-keeps-the-adopters-grant.py` | Now `a_rebuild_keeps_only_the_grants_that_staff_name_or_show_and_each_with_its_name` and `a_rebuilt_folder_ends_the_adopters_grant_and_withdraws_an_adopted_file`. `the_root_key_and_a_ticket_make_a_lost_folder_again` now shows the grant that it goes on to use. | not yet |
+| `a_thief_of_the_gathering_machine_cannot_have_its_own_key_signed`, `so_has_a_backup_that_follows_symbolic_links` (expected failures), `a_backup_of_the_stewards_folder_has_at_most_one_of_the_keys_for_checkpoints` | Now `a_thief_of_the_gathering_machine_gets_no_new_key_and_cannot_have_its_own_signed` and `the_stewards_machine_never_has_a_key_for_checkpoints`, which pass, and allow no key where one was allowed. | not yet |
+| `a_replaced_services_key_comes_with_its_first_checkpoint` | Its option is gone, as it needed both secret keys on one machine. `new_readers_start_from_a_checkpoint_again_once_both_new_keys_have_signed` tests the way that is left. The other tests of keys and of `sign` only give the new options. | not yet |

@@ -1,5 +1,7 @@
 # The steward's folder has both keys for checkpoints
 
+**Closed in 0.6.0.** Each key is made on its own server, and the steward's machine has neither: see [the decision](../keys-stay-put.md). An earlier release's keys are replaced in an upgrade step. The rest is the history.
+
 Found by a reading of the journal and the manual, at 71c9db53.
 
 **How it showed.** One stolen backup has both keys, which are meant to need two thefts.

@@ -1,5 +1,7 @@
 # The signer took an old notice for the newest
 
+**Closed in 0.6.0 for keys and skipped files, and the rest has no fix.** No new key is taken from a gathered file, and `sign` refuses every file that skips the last. A thief can still gather a purge of other chunks, which its copy then undoes: see [the decision](../keys-stay-put.md#what-is-left). The rest is the history.
+
 Found by a reading of the journal and the manual, at 71c9db53.
 
 **How it showed.** A file that followed an old notice was signed, and so brought back all of that notice's settings. So did a command with the key at hand in an old folder.

@@ -94,7 +94,7 @@ def staff(net: Network, cases: list[Event], revoked: Party, signers: list[Party]
     purge(cases[1], numbers[1])
     do('undo', 'withdraw', '--undo', numbers[0], files=[cases[0]['files']['a']])
     net.kill(*signers, kind='service stopped')
-    do('notice', 'replace-key', 'service')
+    net.with_checkpoint_keys(lambda *keys: do('notice', 'replace-key', 'service', *keys))
     for who in ('service', 'second'):
         words = 'checkpoint', '--once', '--trust-map', '--key', f'steward/{who}-key', '--map-dir', who
         surely(lambda words=words: net.command('steward', *words)[0], TRIES)

@@ -606,7 +606,7 @@ def checkpoints(net):
         net.phase("the service's key is replaced")
         for signer in running:
             net.kill(signer, kind='service stopped')
-        surely(lambda: net.steward('service', 'replace-key', 'service'))
+        net.with_checkpoint_keys(lambda *keys: surely(lambda: net.steward('service', 'replace-key', 'service', *keys)))
         for who in ['service', 'second']:
             surely(lambda: net.command('steward', 'checkpoint', '--once', '--trust-map', '--key', f'steward/{who}-key', '--map-dir', who)[0])
         service()

@@ -1,6 +1,8 @@
 //! The command that staff leave running, which signs a checkpoint every day. They run it on two machines,
 //! each with one of the two keys.
 
+pub mod key;
+
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -12,10 +14,10 @@ use sectionstore_protocol::{SecretKey, codec};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
+use self::key::{SECOND_KEY_WORD, SERVICE_KEY_WORD};
 use crate::access::Access;
 use crate::console::{Console, count, note};
 use crate::secret;
-use crate::steward::{SECOND_KEY_WORD, SERVICE_KEY_WORD};
 use crate::words;
 
 /// How often it looks whether someone else uses the key or a checkpoint waits for it, and tries again after
@@ -26,7 +28,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(600);
 pub struct Args {
     #[command(flatten)]
     access: Access,
-    /// A copy of service-key from the steward's folder, or on another machine one of second-key
+    /// This server's key, from `checkpoint-key`
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
     /// The time between checkpoints
@@ -131,7 +133,7 @@ fn report(renewed: &Renewed, counts: bool, console: Console) -> Result<()> {
     let what = format!("checkpoint {number}, of {}", count(*sections, "section"));
     let text = match counts {
         true => format!("Countersigned {what}"),
-        false => format!("Signed {what}. It counts once second-key has signed it too"),
+        false => format!("Signed {what}. It counts once the second key has signed it too"),
     };
     console.report(&json, text)
 }

@@ -147,6 +147,7 @@ impl Up {
             zone,
             contacts: Vec::new(),
             is_trial: true,
+            service_keys: crate::steward::ServiceKeys::in_folder()?,
         };
         let root_key = home.steward().join(crate::steward::ROOT_KEY_FILE);
         let (steward, invite) = Steward::found(&home.steward(), &root_key, params, founder)?;

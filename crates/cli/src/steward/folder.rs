@@ -1,4 +1,4 @@
-//! The steward's folder: the steward's and the service's keys, the `ledger`, the newest `notice`, and the
+//! The steward's folder: the steward's `key`, the `ledger`, the newest `notice`, and the
 //! `ticket` that goes into new invites. The root key is kept out of it, and so out of its copies.
 
 use std::fs::File;
@@ -20,6 +20,7 @@ use sectionstore_protocol::{
 
 use super::descent;
 use super::ledger::{self, Issued};
+use super::service_keys::ServiceKeys;
 use super::steps::Root;
 use super::takedown::Withdrawals;
 use super::undone::Undone;
@@ -31,9 +32,7 @@ use crate::words;
 pub const KEY_FILE: &str = "key";
 /// Where `dev` has the root key, in the folder. `init` puts it beside that, with this as its extension.
 pub const ROOT_KEY_FILE: &str = "root-key";
-pub const SERVICE_KEY_FILE: &str = "service-key";
-pub const SECOND_KEY_FILE: &str = "second-key";
-/// The next steward's key, from when its replacement is gathered until that is delivered.
+/// Has the next steward's key's epoch, from when its replacement is gathered until that is delivered.
 pub const NEXT_KEY_FILE: &str = "next-key";
 pub const NOTICE_FILE: &str = "notice";
 pub const TICKET_FILE: &str = "ticket";
@@ -41,8 +40,6 @@ pub const TICKET_FILE: &str = "ticket";
 pub const KEY_WORD: &str = "stewardkey";
 const NOTICE_WORD: &str = "notice";
 const ROOT_KEY_WORD: &str = "rootkey";
-pub const SERVICE_KEY_WORD: &str = "servicekey";
-pub const SECOND_KEY_WORD: &str = "secondkey";
 
 #[derive(clap::Args)]
 pub struct StewardDir {
@@ -137,6 +134,7 @@ pub struct Founder<'a> {
     pub contacts: Vec<String>,
     /// Whether the network takes writes before the root has retired the founder's key.
     pub is_trial: bool,
+    pub service_keys: ServiceKeys,
 }
 
 /// What an invite is issued with.
@@ -165,14 +163,13 @@ impl Steward {
         ensure!(dir != founder.dir, "the steward and the founder each need their own folder");
         let name = root_key.display();
         ensure!(!root_key.exists(), "{name} exists already: name a new file with --root-key");
-        let second = super::second_key::path(dir)?;
-        ensure!(!second.exists(), "{} exists already: name a new folder", second.display());
         let (key, node_key, invite_key) = (fresh_key()?, fresh_key()?, fresh_key()?);
-        let (root, service) = (fresh_key()?, fresh_key()?);
+        let root = fresh_key()?;
+        let (service, second) = founder.service_keys.public(root.public());
         let genesis = Genesis {
             root: root.public(),
             steward: key.public(),
-            service: service.public(),
+            service,
             params: sizes.params,
             founder: node_key.public(),
             founder_invite: invite_key.public(),
@@ -191,7 +188,8 @@ impl Steward {
         })?;
         let ticket = Ticket { genesis, peers, notices: notices.clone() };
         let key = StewardKey::new(&network, &root, 0, key);
-        let second = SecondKey::new(&network, &root, notices.service_key(&network), fresh_key()?);
+        let vouch = |key| SecondKey::vouch(&network, &root, notices.service_key(&network), key);
+        let vouched = second.map(vouch);
         let invite = Invite::issue(&network, &key, ticket.clone(), invite_key, founder.zone);
 
         secret::create_dir(dir)?;
@@ -200,8 +198,7 @@ impl Steward {
         let identity = Identity { key: node_key, invite: invite.clone() };
         Store::create(founder.dir, &identity)?.remember_port(founder.socket.port())?;
         secret::create(&dir.join(KEY_FILE), &codec::to_word(KEY_WORD, &key))?;
-        secret::create(&dir.join(SERVICE_KEY_FILE), &codec::to_word(SERVICE_KEY_WORD, &service))?;
-        super::second_key::store(dir, &second)?;
+        vouched.map_or(Ok(()), |vouched| founder.service_keys.store(dir, vouched))?;
         secret::create(&dir.join(TICKET_FILE), &ticket.to_string())?;
         secret::create(&dir.join(NOTICE_FILE), &notice_text(&notices))?;
         Withdrawals::default().save(dir)?;

@@ -22,7 +22,7 @@ mod resize;
 mod revoke;
 mod rivals;
 mod root;
-mod second_key;
+mod service_keys;
 mod session;
 mod sign;
 mod signer;
@@ -47,8 +47,9 @@ use serde_json::json;
 use self::announce::Announcement;
 #[cfg(unix)]
 pub use self::folder::ROOT_KEY_FILE;
-pub use self::folder::{Founder, SECOND_KEY_WORD, SERVICE_KEY_WORD, Steward, Terms};
+pub use self::folder::{Founder, Steward, Terms};
 use self::folder::{RootKey, StewardDir, TICKET_FILE};
+pub use self::service_keys::ServiceKeys;
 use crate::console::{Console, note, program, quoted};
 use crate::{params, words};
 
@@ -127,6 +128,8 @@ pub struct Init {
     #[arg(long, env = "SECTIONSTORE_TRIAL", value_name = "BOOL", require_equals = true)]
     #[arg(num_args = 0..=1, default_missing_value = "true")]
     trial: Option<bool>,
+    #[command(flatten)]
+    checkpoint_keys: service_keys::CheckpointKeys,
     #[command(flatten)]
     params: params::Chosen,
 }
@@ -239,8 +242,9 @@ impl Init {
         let contacts = if is_contact { vec![self.address] } else { self.contact };
         // No other machine can reach such a network, so its root key is no safer than its founder's.
         let is_trial = self.trial.unwrap_or(is_local);
+        let (zone, service_keys) = (self.zone, self.checkpoint_keys.given()?);
         let founder =
-            Founder { dir: &self.founder_dir, socket, zone: self.zone, contacts, is_trial };
+            Founder { dir: &self.founder_dir, socket, zone, contacts, is_trial, service_keys };
         let root_key = self.root_key.new_file([&self.folder.dir, &self.founder_dir])?;
         let (steward, _) =
             Steward::found(&self.folder.dir, &root_key, self.params.complete()?, founder)?;
@@ -248,7 +252,7 @@ impl Init {
         console.report(&json!({ "network": network, "ticket": ticket }), &ticket)?;
 
         let (dir, founder_dir) = (quoted(&self.folder.dir), quoted(&self.founder_dir));
-        let (root_key, second) = (quoted(&root_key), quoted(&second_key::path(&self.folder.dir)?));
+        let root_key = quoted(&root_key);
         let listen = match socket {
             _ if socket.ip().is_loopback() => socket.to_string(),
             SocketAddr::V4(_) => format!("0.0.0.0:{}", socket.port()),
@@ -260,8 +264,7 @@ impl Init {
             "Founded network {network:.8} ({params}).\n\
              Its ticket, for all readers, is also in {dir}/{TICKET_FILE}.\n\
              Keep {dir} secret, and back it up. Move {root_key} to a safe: it can replace \
-             a stolen key, and nothing can replace it.\n\
-             Move {second} to the second machine that signs checkpoints.\n\n\
+             a stolen key, and nothing can replace it.\n\n\
              Move the folder {founder_dir} to the machine at {socket} (keep no copy), and run there:\n  \
              {program} node vouch --dir {founder_dir}    # says that it is no backup; again after a restart, until there are four nodes\n  \
              {program} node --dir {founder_dir} --listen {listen} --advertise {socket}{contact}\n\

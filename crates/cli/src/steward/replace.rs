@@ -2,40 +2,40 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use sectionstore_client::Client;
-use sectionstore_client::checkpoint::Service;
 use sectionstore_protocol::notice::{
-    Epoch, Item, List, Piece, RoleKey, SecondKey, StewardKey, StewardNotice, Versions,
+    Epoch, Item, List, Piece, RoleKey, StewardKey, StewardNotice, Versions,
 };
 use sectionstore_protocol::{Network, Notices, SecretKey, codec};
 
 use super::announce::Announcement;
 use super::census::{self, Census};
 use super::folder::{
-    KEY_FILE, KEY_WORD, NEXT_KEY_FILE, SERVICE_KEY_FILE, SERVICE_KEY_WORD, Steward, lock,
-    stop_issuing,
+    KEY_FILE, KEY_WORD, NEXT_KEY_FILE, ROOT_KEY_FILE, Steward, lock, stop_issuing,
 };
 use super::kept::Kept;
 use super::ledger::{self, Issued};
+use super::rebuild;
 use super::revoke::sign_revocations;
+use super::service_keys::{CheckpointKeys, ServiceKeys};
 use super::steps::{self, Draft, Gathered, Root, RootSteps};
 use super::takedown::{Withdrawals, undelivered};
 use super::undone::Undone;
 use super::undos::TakeDown;
-use super::{rebuild, second_key};
-use crate::access::Access;
 use crate::console::{Console, count, note, quoted};
 use crate::secret::{self, fresh_key};
 
-/// Has the service's next keys, from when their replacement is gathered until that is delivered.
-const NEXT_SERVICE_FILE: &str = "next-service-keys";
+/// The kind of word in the folder's [`NEXT_KEY_FILE`].
+const EPOCH_WORD: &str = "nextepoch";
+/// The same in 0.5.0, where the file had keys too.
 pub const NEXT_WORD: &str = "nextkeys";
-const UNVOUCHED: &str = "the root has not signed for the new key: gather again";
-
-/// The keys that wait for the root's signature, with their epoch.
 pub type NextKeys = (Epoch, [SecretKey; 2]);
+/// The kind of word in which `steward sign` leaves the key that it has made.
+pub const NEW_KEY_WORD: &str = "newkey";
+const UNVOUCHED: &str = "the root has not signed for the new key: gather again";
 
 #[derive(clap::Args)]
 pub struct ReplaceKey {
@@ -56,9 +56,11 @@ pub struct ReplaceKey {
     /// Go on although some section has no quorum, or does not say which invites and grants are in use there
     #[arg(long)]
     partial: bool,
-    /// Sign the service's first checkpoint too, from this user's saved map, which was begun before the theft
-    #[arg(long, requires = "ticket")]
-    trust_map: bool,
+    /// With --deliver: the steward's new key, which `steward sign` has made
+    #[arg(long, value_name = "FILE", requires = "deliver")]
+    new_key: Option<PathBuf>,
+    #[command(flatten)]
+    checkpoint_keys: CheckpointKeys,
     #[command(flatten)]
     root: RootSteps,
     #[command(flatten)]
@@ -74,6 +76,11 @@ enum KeyRole {
 impl ReplaceKey {
     pub async fn run(self, console: Console) -> Result<()> {
         let (dir, is_stewards) = (&self.announcement.dir, self.whose == KeyRole::Steward);
+        let service_keys = self.checkpoint_keys.given()?;
+        ensure!(
+            !is_stewards || matches!(service_keys, ServiceKeys::None),
+            "--checkpoint-keys is for `steward replace-key service`"
+        );
         if is_stewards && secret::is_vacant(dir) {
             rebuild::folder(&self.announcement, &self.root, self.rebuilding()).await?;
         }
@@ -84,14 +91,10 @@ impl ReplaceKey {
             undelivered::ensure_none_in_doubt(&steward)?;
         }
         let mut root = self.root.open(dir, &steward.network)?;
-        let waiting = dir.join(if is_stewards { NEXT_KEY_FILE } else { NEXT_SERVICE_FILE });
-        let waits = steps::read::<NextKeys>(NEXT_WORD, &waiting);
-        let (least_epoch, keys) = match root.gathered() {
-            Some(_) => waits.context(
-                "no new key waits here: use the folder that has gathered, or gather again",
-            )?,
-            // The earlier file may have been signed, and must never win against this one.
-            None => (waits.map_or(0, |it| it.0 + 1), [fresh_key()?, fresh_key()?]),
+        let secret = match root.gathered().filter(|_| is_stewards) {
+            Some(draft) => self.carried_key(draft)?,
+            // One that is only gathered stands in for the signer's, and is dropped.
+            None => fresh_key()?,
         };
         let needs_census = is_stewards
             && root.gathered().is_none()
@@ -124,32 +127,34 @@ impl ReplaceKey {
         // The folder may be an old copy, or have named a key offline in a notice that a purge has outranked.
         let role = if is_stewards { Notices::steward_key } else { Notices::service_key };
         let above = [&steward.notices, &theirs].map(|it| role(it, &steward.network).epoch + 1);
-        let next: NextKeys = (above.into_iter().fold(least_epoch, Epoch::max), keys);
-        let replaced = match self.whose {
-            KeyRole::Steward => {
-                let kept = match root.gathered() {
-                    Some(draft) => (draft.next.kept.clone(), draft.pieces.clone()),
-                    None => self.choose_kept(
-                        &steward.network,
-                        &members,
-                        &census,
-                        &self.revoked(&steward.notices, &theirs),
-                    )?,
-                };
-                self.replace_stewards(&mut steward, &root, &theirs, next.clone(), kept)
+        let epoch = above.into_iter().fold(0, Epoch::max);
+        if is_stewards {
+            let (epoch, kept) = match root.gathered() {
+                Some(draft) => {
+                    ensure_in_ledger(dir, draft)?;
+                    let named = draft.next.steward.map_or(epoch, |it| it.epoch.max(epoch));
+                    (named, (draft.next.kept.clone(), draft.pieces.clone()))
+                }
+                None => {
+                    let revoked = self.revoked(&steward.notices, &theirs);
+                    let kept = self.choose_kept(&steward.network, &members, &census, &revoked)?;
+                    (epoch.max(epoch_after_gathered(dir)), kept)
+                }
+            };
+            let waiting = dir.join(NEXT_KEY_FILE);
+            let replaced =
+                self.replace_stewards(&mut steward, &root, &theirs, (epoch, secret), kept);
+            if replaced.as_ref().is_err_and(|end| end.is::<Gathered>()) {
+                secret::replace(&waiting, &codec::to_word(EPOCH_WORD, &epoch))?;
             }
-            KeyRole::Service => {
-                self.replace_services(&mut steward, &root, &theirs, next.clone()).await
+            replaced?;
+            if waiting.exists() {
+                steward.save(&Notices::default())?;
+                fs::remove_file(&waiting)
+                    .with_context(|| format!("cannot delete {}", quoted(&waiting)))?;
             }
-        };
-        if replaced.as_ref().is_err_and(|end| end.is::<Gathered>()) {
-            secret::replace(&waiting, &codec::to_word(NEXT_WORD, &next))?;
-        }
-        replaced?;
-        if waiting.exists() {
-            steward.save(&Notices::default())?;
-            fs::remove_file(&waiting)
-                .with_context(|| format!("cannot delete {}", quoted(&waiting)))?;
+        } else {
+            self.replace_services(&mut steward, &root, &theirs, epoch, service_keys)?;
         }
         let (what, given): (_, fn(&Notices) -> Notices) = match self.whose {
             KeyRole::Steward => ("replaced the steward's key", Notices::clone),
@@ -162,6 +167,17 @@ impl ReplaceKey {
             self.announcement.await_revocations(&signed).await?;
         }
         signed.report(console, what)
+    }
+
+    /// The key that the signer of `draft` has made.
+    fn carried_key(&self, draft: &Draft) -> Result<SecretKey> {
+        let file = self.new_key.as_ref().context(
+            "give the key that `steward sign` has made with --new-key, on a machine that you trust",
+        )?;
+        let key: SecretKey = steps::read(NEW_KEY_WORD, file)?;
+        let is_named = draft.next.steward.is_some_and(|it| it.key == key.public());
+        ensure!(is_named, "the signed file names another key than that in {}", quoted(file));
+        Ok(key)
     }
 
     fn rebuilding(&self) -> rebuild::Told<'_> {
@@ -229,7 +245,7 @@ impl ReplaceKey {
         steward: &mut Steward,
         root: &Root,
         theirs: &Notices,
-        next: NextKeys,
+        next: (Epoch, SecretKey),
         kept: (List, Vec<Piece>),
     ) -> Result<()> {
         // Only the steward can tell whether what this folder lacks is a thief's, or the folder is old.
@@ -268,61 +284,77 @@ impl ReplaceKey {
             "nothing is replaced yet: check that this is the newest ledger, and add --yes"
         );
         undone.iter().try_for_each(|undone| undone.refuse(self.announcement.lift))?;
-        record.iter().try_for_each(|record| record.save(&steward.dir))?;
+        record.filter(|_| self.take_down.is_given()).map_or(Ok(()), |it| it.save(&steward.dir))?;
         Withdrawals::note_doubt(steward, &own, theirs)?;
         // The key first: a notice that names a key which was never stored would need another replacement.
         secret::replace(&steward.dir.join(KEY_FILE), &codec::to_word(KEY_WORD, &steward.key))
     }
 
-    async fn replace_services(
+    fn replace_services(
         &self,
         steward: &mut Steward,
         root: &Root,
         theirs: &Notices,
-        (epoch, [key, second]): NextKeys,
+        epoch: Epoch,
+        keys: ServiceKeys,
     ) -> Result<()> {
         let before = steward.notices.steward_key(&steward.network);
         steward.take_roots(theirs);
         steward.ensure_same_key(before)?;
         let Steward { dir, notices, network, .. } = steward;
-        note("The old keys' checkpoints become void.");
-        if !self.trust_map {
+        let keys = match keys {
+            ServiceKeys::None if dir.join(ROOT_KEY_FILE).exists() && !self.root.are_apart() => {
+                ServiceKeys::in_folder()?
+            }
+            keys => keys,
+        };
+        let (key, second) = keys.public(network.genesis().root);
+        note(
+            "The old keys' checkpoints become void, and new readers and nodes may not get in until both new keys \
+             have signed one. So next, run `checkpoint --once --trust-map` with each, and a map from before the theft.",
+        );
+        if second.is_none() {
             note(
-                "New readers and nodes may not get in until both have signed one. If this user has a map from \
-                 before the theft, --trust-map does that at once. Otherwise run `checkpoint --once \
-                 --trust-map` with each next, where there is one.",
+                "warning: this names NO new keys: run `checkpoint-key` on both servers, and then this with \
+                 --checkpoint-keys",
             );
         }
         ensure!(self.agrees(), "nothing is replaced yet: add --yes");
-        let named = RoleKey { epoch, key: key.public() };
-        let draft = root.draft(notices, |notice| notice.service = Some(named))?;
-        let signed = root.sign(Draft { second: Some(second.public()), ..draft }, notices)?;
-        let second = signed.second.map(|vouched| SecondKey::with(vouched, second));
-        let second = second.filter(|it| it.verify(network, named)).context(UNVOUCHED)?;
+        let draft = root.draft(notices, |notice| notice.service = Some(RoleKey { epoch, key }))?;
+        let signed = root.sign(Draft { second, ..draft }, notices)?;
+        ensure!(signed.second.is_some() == second.is_some(), UNVOUCHED);
         Undone::by(&notices.root_alone(), theirs, network).refuse(self.announcement.lift)?;
-        if let Some(ticket) = self.announcement.ticket.clone().filter(|_| self.trust_map) {
-            // This client knows of the new key, so no checkpoint of the old one can move its map.
-            let access = Access::new(ticket).quiet(&notices.root_alone())?;
-            let dir = &access.map_dir().context("this user has no saved map")?;
-            let sign = async |client: &Client| {
-                Ok(Service { client, key: key.clone(), dir, trusts_map: true }.sign().await?.0)
-            };
-            let mut signed = access.run(sign).await.context("nothing is replaced")?;
-            let proposal = signed.service().proposal.clone().expect("it has just been signed");
-            signed.countersign(network, &second, proposal)?;
-            notices.merge(network, &signed.root_and_service());
-        }
         if theirs.versions().steward > notices.versions().steward {
             note(
                 "warning: the network has a steward's notice that was not signed in this \
                  folder: if that key is stolen too, run `steward replace-key steward`",
             );
         }
-        let (path, second_path) = (dir.join(SERVICE_KEY_FILE), second_key::store(dir, &second)?);
-        secret::replace(&path, &codec::to_word(SERVICE_KEY_WORD, &key))?;
-        note(format_args!("The new keys are in {} and {}.", quoted(&path), quoted(&second_path)));
-        Ok(())
+        signed.second.map_or(Ok(()), |vouched| keys.store(dir, vouched))
     }
+}
+
+/// The least epoch for the next key in `dir`. A file that was gathered there may have been signed, and its key must
+/// not count beside the next.
+fn epoch_after_gathered(dir: &Path) -> Epoch {
+    let file = dir.join(NEXT_KEY_FILE);
+    let of_earlier_release = |_| steps::read::<NextKeys>(NEXT_WORD, &file).map(|it| it.0);
+    steps::read::<Epoch>(EPOCH_WORD, &file).or_else(of_earlier_release).map_or(0, |it| it + 1)
+}
+
+/// Fails if `draft` keeps an invite or a grant that the ledger in `dir` lacks. The signer cannot know.
+fn ensure_in_ledger(dir: &Path, draft: &Draft) -> Result<()> {
+    let pieces = draft.pieces.iter().filter(|it| draft.next.kept.pieces().contains(&it.hash()));
+    let mut strange = BTreeSet::from_iter(pieces.flat_map(Piece::items).copied());
+    ledger::scan(dir, |entry| {
+        entry.kept_by().map(|items| items.iter().for_each(|item| _ = strange.remove(item)))
+    })?;
+    ensure!(
+        strange.is_empty(),
+        "that file keeps invites or grants that this folder's ledger lacks: gather again in this folder, on a \
+         machine that you trust"
+    );
+    Ok(())
 }
 
 /// Has the root name `secret` as the steward's key, and has that sign the folder's `own` notice again. Nothing
@@ -330,7 +362,7 @@ impl ReplaceKey {
 fn name_next_steward(
     Steward { notices, network, key, .. }: &mut Steward,
     root: &Root,
-    (epoch, [secret, _]): NextKeys,
+    (epoch, secret): (Epoch, SecretKey),
     own: &Notices,
     (kept, kept_pieces): (List, Vec<Piece>),
     (withdrawn, withdrawn_pieces): (List, Vec<Piece>),

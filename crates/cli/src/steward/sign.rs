@@ -7,15 +7,17 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use sectionstore_protocol::network::Seating;
 use sectionstore_protocol::notice::{Item, List, Piece, RootNotice};
 use sectionstore_protocol::release::Published;
-use sectionstore_protocol::{Network, Notices, codec};
+use sectionstore_protocol::{Network, Notices, SecretKey, codec};
 use serde_json::json;
 
 use super::folder::{RootKey, StewardDir};
 use super::release;
+use super::replace::NEW_KEY_WORD;
+use super::service_keys::CheckpointKeys;
 use super::signer::Signer;
 use super::steps::{self, Draft, GATHERED, SIGNED};
 use crate::console::{self, Console, count, note, quoted};
@@ -35,7 +37,12 @@ pub struct Sign {
     /// For a new release: the folder with its programs
     #[arg(long, value_name = "FOLDER")]
     programs: Option<PathBuf>,
-    /// Sign although the file's folder does not know of the last one that this key has signed, as that was never delivered
+    /// To replace the steward's key: make the new one, in this file. Take it only to a machine that you trust
+    #[arg(long, value_name = "FILE")]
+    new_key: Option<PathBuf>,
+    #[command(flatten)]
+    checkpoint_keys: CheckpointKeys,
+    /// Sign although the file skips the last one that this key has signed, as that was never delivered
     #[arg(long)]
     overrule: bool,
     /// Do not ask before it signs
@@ -48,7 +55,8 @@ impl Sign {
         if super::refound::has_gathered(&self.file) {
             return super::refound::Args::from(self).run(console).await;
         }
-        let draft: Draft = steps::read(GATHERED, &self.file)?;
+        let mut draft: Draft = steps::read(GATHERED, &self.file)?;
+        let fingerprint = draft.fingerprint();
         let network = Network::new(draft.genesis.clone())?;
         let signer = Signer::open(&self.root, &self.folder.dir, &network)?;
         signer.ensure_newest(&draft)?;
@@ -63,15 +71,17 @@ impl Sign {
         {
             let folder = self
                 .programs
+                .as_ref()
                 .context("that file names a release: give its folder with --programs")?;
             ensure!(
-                codec::encode(&release::link_of(&folder, &network).await?) == *programs,
+                codec::encode(&release::link_of(folder, &network).await?) == *programs,
                 "that file names other programs than those in {}: gather again, on a machine that you trust",
                 folder.display()
             );
-            release::show_checksums(&folder)?;
+            release::show_checksums(folder)?;
         }
-        let ([changes, rest], fingerprint) = (describe(&draft, &network)?, draft.fingerprint());
+        let new_key = self.name_keys(&mut draft)?;
+        let [changes, rest] = describe(&draft, &network)?;
         note(format_args!(
             "The file has the fingerprint {fingerprint}, and follows the root's notice {}. It takes this over \
              from there, which must still be so:\n  {}\nIt CHANGES this:\n  {}",
@@ -81,6 +91,13 @@ impl Sign {
         ));
         signer.warn_of_last_file(&draft);
         console::confirm(self.yes, "whoever has the signed file can put this in force").await?;
+        if let Some((file, key)) = new_key {
+            secret::create(file, &codec::to_word(NEW_KEY_WORD, &key))?;
+            note(format_args!(
+                "The steward's new key is in {0}. Deliver with --new-key {0}, and then delete that file.",
+                quoted(file)
+            ));
+        }
         let signatures = signer.sign(&draft, true)?;
         secret::replace(&self.file, &codec::to_word(SIGNED, &(draft, signatures)))?;
         let json = json!({
@@ -92,6 +109,37 @@ impl Sign {
             quoted(&self.file)
         ));
         Ok(())
+    }
+
+    /// Nobody can tell a thief's key by reading it, so no new key is taken from the file. Gives the steward's new
+    /// one, which is now in `draft`, and the file for it.
+    fn name_keys(&self, draft: &mut Draft) -> Result<Option<(&PathBuf, SecretKey)>> {
+        let (last, next) = (draft.last.root(), &mut draft.next);
+        let (first, second) = self.checkpoint_keys.given()?.public(draft.genesis.root);
+        let is_as_typed = match next.service.filter(|_| next.service != last.service) {
+            Some(named) => (named.key, draft.second) == (first, second),
+            None => second.is_none() && draft.second.is_none(),
+        };
+        ensure!(
+            is_as_typed,
+            "that file has other keys for checkpoints than --checkpoint-keys: give both as their servers have \
+             printed them, and if they still differ, gather again on a machine that you trust"
+        );
+        match (next.steward != last.steward, &self.new_key, &mut next.steward) {
+            (true, Some(file), Some(named)) => {
+                ensure!(!file.exists(), "{} exists already: name a new file", quoted(file));
+                let key = secret::fresh_key()?;
+                named.key = key.public();
+                Ok(Some((file, key)))
+            }
+            (true, ..) => bail!(
+                "that file replaces the steward's key: if you mean that, name a file for the new one with --new-key"
+            ),
+            (false, Some(_), _) => {
+                bail!("that file does not replace the steward's key: gather again")
+            }
+            (false, None, _) => Ok(None),
+        }
     }
 }
 
@@ -127,6 +175,7 @@ fn describe(draft: &Draft, network: &Network) -> Result<[Vec<String>; 2]> {
         );
         let (verb, key) =
             (if old == new { "stays" } else { "BECOMES" }, new.map_or(first, |it| it.key));
+        let key = if key == draft.genesis.root { "and is none".into() } else { key.to_string() };
         say(old == new, format!("The {whose} key {verb} number {number}, {key}."));
     }
     if let Some(second) = draft.second {

@@ -60,16 +60,14 @@ impl Signer {
         Ok(())
     }
 
-    /// Fails if `draft` skips the last file that was signed, and keeps its own rank. The folder that has dropped a file
-    /// takes a higher one with the next, so this comes from another copy. A change of key is never held up.
+    /// Fails if `draft` skips the last file that was signed. Only a person knows whether that was delivered.
     pub fn ensure_knows_last_file(&self, draft: &Draft) -> Result<()> {
         let [last, signed] = [&draft.last, &self.signed].map(|it| it.versions().root);
         let next = draft.sign(&self.network, &self.key)?.notices.versions().root;
         ensure!(
-            last >= signed || next.epoch > last.epoch || next == signed,
-            "this comes from a copy of the steward's folder that does not know of the root's notice {}, the last \
-             that this key has signed: gather again in the newest copy. If that notice was never delivered, \
-             destroy it and add --overrule",
+            last >= signed || next == signed,
+            "this does not know of the root's notice {}, the last that this key has signed. If that was delivered, \
+             gather again with --ticket. If it never was, destroy it and add --overrule",
             signed.number
         );
         Ok(())

@@ -20,6 +20,11 @@ pub struct TakeDown {
 }
 
 impl TakeDown {
+    /// Without an answer, [`Self::settle`] changes no record.
+    pub fn is_given(&self) -> bool {
+        self.take_down.is_some()
+    }
+
     /// Lists what is undone in the network, whose notices are `theirs`, and fails without an answer. Those that
     /// stay undone leave the `record`. Gives what the folder, which has signed `own`, now withdraws.
     pub fn settle(

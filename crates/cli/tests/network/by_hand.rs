@@ -23,6 +23,18 @@ pub fn join(shell: &Shell, name: &str, invite: &str) -> Job {
     shell.spawn(&line, &format!("{name}.log"))
 }
 
+/// Runs a steward's command that names new keys for checkpoints, and then puts those into its folder `dir`.
+pub fn with_checkpoint_keys(shell: &Shell, dir: &str, line: &str) -> Result<String> {
+    let [first, second] = ["new-1", "new-2"].map(|it| shell.run(&format!("checkpoint-key {it}")));
+    let line = format!("steward {line} --dir {dir} --checkpoint-keys {} {}", first?, second?);
+    let said = if line.contains("--yes") { shell.delivers(&line) } else { shell.run(&line) }?;
+    shell.script(&format!(
+        "sectionstore checkpoint-key new-2 --vouched {dir}/vouched
+         mv new-1 {dir}/service-key; mv new-2 {dir}/second-key"
+    ))?;
+    Ok(said)
+}
+
 #[test]
 fn a_network_is_founded_joined_and_outlives_its_founder() -> Result<()> {
     let (steward, volunteers, publisher) = (Shell::new(), Shell::new(), Shell::new());
@@ -57,6 +69,8 @@ fn a_network_is_founded_joined_and_outlives_its_founder() -> Result<()> {
     assert_eq!(await_adults(&publisher, &fresh, 6)?.adults(), before);
 
     let reader = Shell::new();
+    let name = format!("replace-key service --yes --ticket {fresh}");
+    with_checkpoint_keys(&steward, "steward", &name)?;
     steward.run(&format!("checkpoint --once --key steward/service-key --ticket {fresh}"))?;
     steward.run(&format!("checkpoint --once --key steward/second-key --ticket {fresh}"))?;
     reader.run(&format!("get {link} -o scan --ticket {fresh}"))?;

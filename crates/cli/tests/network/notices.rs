@@ -513,7 +513,7 @@ fn a_wrong_key_or_notice_is_refused_and_changes_nothing() -> Result<()> {
     let init = format!("steward init --address 127.0.0.1:{}", free_port());
     let (ticket, foreign) = (shell.run(&init)?, other.run(&init)?);
     let grant = other.run("steward grant")?;
-    let files = || shell.script("cat steward/{key,service-key,ledger,notice,ticket}");
+    let files = || shell.script("cat steward/{key,ledger,notice,ticket}");
     let (before, theirs) = (files()?, other.path("steward").display().to_string());
     let replace = "steward replace-key steward --yes";
     shell.refuses(&format!("{replace} --root-key {theirs}.root-key"), "another network's");

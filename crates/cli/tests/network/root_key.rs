@@ -40,18 +40,28 @@ impl Staff {
         let gathered = office.run(&format!("steward {action} --gather draft"))?;
         self.fails(&format!("steward {action} --deliver draft"), "is not ready for this");
         fs::rename(office.path("draft"), safe.path("draft"))?;
-        let sign = &format!("steward sign draft --root-key root-key {flags}");
+        let new_key =
+            if action.starts_with("replace-key steward") { "--new-key new-key" } else { "" };
+        let sign = &format!("steward sign draft --root-key root-key {new_key} {flags}");
         let shown = safe.run(sign).unwrap_err().to_string();
         assert!(shown.contains(gathered.rsplit(' ').next().unwrap()), "{gathered}: {shown}");
         safe.run(&format!("{sign} --yes"))?;
-        fs::rename(safe.path("draft"), office.path("draft"))?;
+        for file in ["draft", "new-key"].into_iter().filter(|it| safe.path(it).exists()) {
+            fs::rename(safe.path(file), office.path(file))?;
+        }
         Ok(shown)
     }
 
     fn in_three_steps(&self, action: &str, told: &str) -> Result<()> {
-        let shown = self.sign(action)?;
+        self.in_three_steps_with(action, "", told)
+    }
+
+    fn in_three_steps_with(&self, action: &str, flags: &str, told: &str) -> Result<()> {
+        let shown = self.sign_with(action, flags)?;
         assert!(shown.contains(told), "{shown}");
-        self.office.run(&format!("steward {action} --deliver draft")).map(drop)
+        let new_key =
+            if action.starts_with("replace-key steward") { "--new-key new-key" } else { "" };
+        self.office.run(&format!("steward {action} --deliver draft {new_key}")).map(drop)
     }
 
     #[track_caller]
@@ -93,18 +103,24 @@ fn every_action_of_the_root_is_signed_with_no_network_and_no_folder() -> Result<
     staff.sign("contacts --none")?;
     staff.fails("steward require-protocol 4 --deliver draft", "has something else");
     staff.office.script("mv draft stale")?;
-    staff.in_three_steps("require-protocol 4", "requires protocol 4")?;
+    staff.in_three_steps_with("require-protocol 4", "--overrule", "requires protocol 4")?;
     staff.fails("steward contacts --none --deliver stale", "has signed another notice");
     staff.in_three_steps("resize --elders 7 --split-at 30", "seat 7 elders, and split at 30")?;
     staff.fails("steward contacts --none --gather steward/key", "exists already");
 
     assert!(staff.sign("replace-key steward")?.contains("steward's key BECOMES number 2"));
     staff.fails("steward invite", "is being replaced");
-    staff.office.run("steward replace-key steward --deliver draft")?;
+    staff.office.run("steward replace-key steward --deliver draft --new-key new-key")?;
     staff.office.write("grant", staff.office.run("steward grant")?);
     staff.office.run("put steward/ticket --grant grant")?;
-    staff.in_three_steps("replace-key service --trust-map", "service's key BECOMES number 2")?;
-    staff.office.run("checkpoint --once --key steward/service-key")?;
+    let [first, second] = [1, 2].map(|it| staff.office.run(&format!("checkpoint-key key-{it}")));
+    let keys = format!("--checkpoint-keys {} {}", first?, second?);
+    let replace = format!("replace-key service {keys}");
+    staff.in_three_steps_with(&replace, &keys, "service's key BECOMES number 2")?;
+    staff.fails("checkpoint-key key-1 --vouched steward/vouched", "named second");
+    staff.office.run("checkpoint-key key-2 --vouched steward/vouched")?;
+    staff.office.run("checkpoint --once --key key-1")?;
+    wait_for("the second key", || staff.office.run("checkpoint --once --key key-2"))?;
 
     let root = staff.notices()?.root().clone();
     assert_eq!((root.contacts, root.least_protocol), (vec![contact], 4));
@@ -131,7 +147,11 @@ fn a_purge_is_checked_again_when_it_is_delivered_and_one_that_never_is_brings_no
     office.script("mv draft dropped; sectionstore steward withdraw --undo 2 --yes")?;
     staff.fails("steward purge 2 --deliver dropped", "there is no withdrawal 2");
     assert_eq!(wait_for("the record", || office.run(&innocent))?, "innocent");
-    staff.in_three_steps("replace-key steward", "outranks notices with under 3 purges")?;
+    staff.in_three_steps_with(
+        "replace-key steward",
+        "--overrule",
+        "outranks notices with under 3 purges",
+    )?;
     let notices = staff.notices()?;
     assert_eq!((notices.root().purges, notices.items(&notices.root().purged).count()), (3, 1));
     Ok(())
@@ -246,7 +266,7 @@ fn a_ledger_too_long_for_the_roots_list_costs_no_member_or_sleeper_its_place() -
     staff.fails("steward announce blind/notice", "would remove 5 members");
     staff.fails("steward relays --none --dir blind", "would remove 5 members");
 
-    staff.in_three_steps("replace-key steward", "524286 items")?;
+    staff.in_three_steps_with("replace-key steward", "--overrule", "524286 items")?;
     let _nodes = [office.spawn("node --dir sleeper", "again.log"), join(office, "new", &unused)];
     staff.await_adults(7)?;
     office.run("put steward/ticket").map(drop)
@@ -279,8 +299,8 @@ fn founded() -> Result<Shell> {
 
 /// Asserts that the signer of the file `draft` is told `what` before it is asked.
 #[track_caller]
-fn assert_shown(shell: &Shell, what: &str) {
-    let shown = shell.run("steward sign draft").unwrap_err().to_string();
+fn assert_shown(shell: &Shell, flags: &str, what: &str) {
+    let shown = shell.run(&format!("steward sign draft {flags}")).unwrap_err().to_string();
     assert!(shown.contains(what) && shown.contains("nothing is done yet"), "{shown}");
 }
 
@@ -304,11 +324,12 @@ fn a_halted_release_comes_back_neither_under_a_new_number_nor_unseen() -> Result
     )?;
     shell.refuses("steward sign draft --programs mended --yes", "names other programs");
     shell.refuses("steward sign draft --yes", "give its folder with --programs");
-    shell.run("steward replace-key service --dir old --gather draft")?;
+    let keys = format!("--checkpoint-keys {} {}", "11".repeat(32), "22".repeat(32));
+    shell.run(&format!("steward replace-key service --dir old --gather draft {keys}"))?;
     shell.refuses("steward sign draft --yes", "would undo its later notice 2000000");
     shell.script("rm steward.root-key.newest")?;
-    assert_shown(&shell, "Nodes RUN release 9.0.0");
-    assert_shown(&shell, "The second key BECOMES");
+    assert_shown(&shell, &keys, "Nodes RUN release 9.0.0");
+    assert_shown(&shell, &keys, "The second key BECOMES");
     shell.run("steward release --halt --dir old --gather draft")?;
     shell.run("steward sign draft --yes").map(drop)
 }
@@ -319,23 +340,23 @@ fn a_new_key_that_keeps_nothing_says_so_and_one_that_could_never_be_replaced_is_
     let shell = founded()?;
     shell.run("steward replace-key steward --gather draft")?;
     tamper(&shell, |notice| notice.kept = List::default())?;
-    assert_shown(&shell, "stays good has 0 items");
-    assert_shown(&shell, "withdraws 0 chunks, and LIFTS every other");
+    assert_shown(&shell, "--new-key key", "stays good has 0 items");
+    assert_shown(&shell, "--new-key key", "withdraws 0 chunks, and LIFTS every other");
     tamper(&shell, |notice| notice.steward.as_mut().unwrap().epoch = u32::MAX)?;
-    shell.refuses("steward sign draft --yes", "key number 1 to 4294967296");
+    shell.refuses("steward sign draft --new-key key --yes", "key number 1 to 4294967296");
     Ok(())
 }
 
 #[test]
 fn a_change_of_key_outranks_one_that_was_signed_before_and_never_delivered() -> Result<()> {
-    for whose in ["steward", "service"] {
+    for (whose, [one, two]) in [("steward", ["--new-key 1", "--new-key 2"]), ("service", [""; 2])] {
         let shell = founded()?;
         shell.script(&format!(
             "sectionstore steward replace-key {whose} --gather first; cp -a steward dropped
              sectionstore steward replace-key {whose} --gather second
-             sectionstore steward sign first --yes; sectionstore steward sign second --yes
-             sectionstore steward replace-key {whose} --deliver first --dir dropped
-             sectionstore steward replace-key {whose} --deliver second"
+             sectionstore steward sign first --yes {one}; sectionstore steward sign second --yes --overrule {two}
+             sectionstore steward replace-key {whose} --deliver first --dir dropped {one}
+             sectionstore steward replace-key {whose} --deliver second {two}"
         ))?;
         assert!(rank(&shell, "steward")? > rank(&shell, "dropped")?, "a hash would choose");
     }
@@ -408,7 +429,10 @@ fn the_signer_refuses_a_file_that_skips_the_last_one_which_was_delivered() -> Re
          sectionstore steward require-protocol 4 --deliver draft
          sectionstore steward contacts --none --dir old --gather draft",
     )?;
-    shell.refuses("steward sign draft --yes", "does not know of the root's notice 1000");
+    shell.run("steward replace-key steward --dir old --gather new")?;
+    for file in ["draft", "new --new-key key"] {
+        shell.refuses(&format!("steward sign {file} --yes"), "not know of the root's notice 1000");
+    }
     let shown = shell.script("sectionstore steward sign draft --yes --overrule 2>&1")?;
     assert!(shown.contains("If that was delivered, this UNDOES it"), "{shown}");
     Ok(())
@@ -430,38 +454,57 @@ fn a_signed_file_is_void_once_another_copy_has_signed_with_the_key_and_a_ticket(
 }
 
 #[test]
-#[should_panic(expected = "the thief's key is signed")]
-fn a_thief_of_the_gathering_machine_cannot_have_its_own_key_signed() {
-    let shell = founded().unwrap();
-    shell.run("steward replace-key steward --gather draft").unwrap();
-    let thiefs = sectionstore_protocol::SecretKey::from([9; 32]).public();
-    tamper(&shell, |notice| notice.steward.as_mut().unwrap().key = thiefs).unwrap();
-    assert!(shell.run("steward sign draft --yes").is_err(), "the thief's key is signed");
+fn a_thief_of_the_gathering_machine_gets_no_new_key_and_cannot_have_its_own_signed() -> Result<()> {
+    let (shell, thiefs) = (founded()?, sectionstore_protocol::SecretKey::from([9; 32]).public());
+    let named = Some(sectionstore_protocol::notice::RoleKey { epoch: 1, key: thiefs });
+    for (change, why) in [(true, "if you mean that"), (false, "other keys for checkpoints")] {
+        shell.run("steward contacts --none --gather draft")?;
+        tamper(&shell, |it| *(if change { &mut it.steward } else { &mut it.service }) = named)?;
+        shell.refuses("steward sign draft --yes", why);
+    }
+
+    shell.script("sectionstore steward replace-key steward --gather draft; cp -a steward loot")?;
+    tamper(&shell, |notice| notice.steward = named)?;
+    shell.run("steward sign draft --new-key key --yes")?;
+    shell.refuses("steward replace-key steward --deliver draft --dir loot", "with --new-key");
+    shell.run("steward replace-key steward --deliver draft --new-key key")?;
+    let notices: Notices = codec::from_word("notice", &shell.script("cat steward/notice")?)?;
+    assert!(notices.root().steward.is_some_and(|it| it.key != thiefs));
+    shell.run("steward grant").map(drop)
 }
 
 #[test]
-fn a_backup_of_the_stewards_folder_has_at_most_one_of_the_keys_for_checkpoints() -> Result<()> {
+fn a_new_key_is_not_delivered_with_a_grant_that_only_the_gathering_machines_ledger_has()
+-> Result<()> {
     let shell = founded()?;
-    let check = || {
-        let keys = shell.script("tar c steward | grep -aoE '(service|second)key1'")?;
-        assert_eq!(keys, "servicekey1", "one theft gives both keys");
-        shell.script("cmp steward.second-key steward/second-key; cat steward.second-key")
-    };
-    let first = check()?;
-    // As earlier releases have left the folder.
-    shell.script("rm steward/second-key; mv steward.second-key steward/second-key")?;
-    shell.run("steward replace-key service --yes")?;
-    let second = check()?;
-    shell.run("steward replace-key service --yes")?;
-    assert!(first != second && second != check()?);
+    shell.script(
+        "cp -a steward loot; sectionstore steward grant --dir loot
+         sectionstore steward replace-key steward --gather draft --dir loot
+         sectionstore steward sign draft --new-key key --yes",
+    )?;
+    shell.refuses("steward replace-key steward --deliver draft --new-key key", "ledger lacks");
     Ok(())
 }
 
 #[test]
-#[should_panic(expected = "one theft gives both keys")]
-fn so_has_a_backup_that_follows_symbolic_links() {
-    let keys = founded().unwrap().script("tar ch steward | grep -aoE '(service|second)key1'");
-    assert!(keys.unwrap().lines().count() < 2, "one theft gives both keys");
+fn the_stewards_machine_never_has_a_key_for_checkpoints() -> Result<()> {
+    let (shell, server) = (Shell::new(), Shell::new());
+    let [one, two] = [1, 2].map(|it| server.run(&format!("checkpoint-key {it}")).unwrap());
+    server.refuses("checkpoint-key 1", "exists already");
+    let keys = format!("--checkpoint-keys {one} {two}");
+    for line in [
+        "init --address 127.0.0.1:9".into(),
+        format!("init --address 127.0.0.1:9 --dir named --founder-dir its {keys}"),
+        "replace-key service --yes".into(),
+        format!("replace-key service --gather draft {keys}"),
+        format!("replace-key service --yes {keys}"),
+    ] {
+        shell.run(&format!("steward {line}"))?;
+        shell.script("! grep -RaE '(service|second)key1|nextkeys1' .")?;
+    }
+    shell
+        .refuses(&format!("steward replace-key service --checkpoint-keys {one} {one}"), "two keys");
+    Ok(())
 }
 
 /// What nodes go by that have the notices of `steward`, and are shown the ticket of `old`.

@@ -7,7 +7,7 @@ use sectionstore_node::Status;
 use sectionstore_protocol::{Invite, Notices, Ticket, codec};
 use serde_json::{Value, json};
 
-use crate::by_hand::{await_adults, join};
+use crate::by_hand::{await_adults, join, with_checkpoint_keys};
 use crate::shell::{Job, Shell, free_port};
 use crate::start;
 
@@ -130,9 +130,8 @@ fn a_running_service_lets_readers_and_nodes_in_after_the_first_proofs_have_been_
     Ok(())
 }
 
-/// Nodes that have dropped their first proofs can show a new client nothing but a checkpoint.
 #[test]
-fn a_replaced_services_key_comes_with_its_first_checkpoint() -> Result<()> {
+fn new_readers_start_from_a_checkpoint_again_once_both_new_keys_have_signed() -> Result<()> {
     let network = start("--nodes 5 --elders 4 --gateways 0");
     let (staff, steward) = (Shell::of(&network), network.dir().join("steward"));
     let checkpoint = format!("checkpoint --once --key {}/service-key", steward.display());
@@ -145,18 +144,18 @@ fn a_replaced_services_key_comes_with_its_first_checkpoint() -> Result<()> {
     };
     wait_for("the old checkpoint", || starts_from_it(&Shell::of(&network)))?;
     staff.run("status")?;
-    staff.delivers(&format!(
-        "steward replace-key service --yes --trust-map --dir {}",
-        steward.display()
-    ))?;
+    with_checkpoint_keys(&staff, &steward.display().to_string(), "replace-key service --yes")?;
     let ticket: Ticket = std::fs::read_to_string(steward.join("ticket"))?.trim().parse()?;
     assert!(ticket.notices.root().service.is_some());
     // This ticket voids the old checkpoint.
-    let signed = Shell::of(&network).json(&format!("{checkpoint} --ticket {ticket}"))?;
-    assert_eq!(signed["number"], 2, "the new key had no checkpoint");
-    starts_from_it(&Shell::of(&network))?;
-    wait_for("the new second key", || Shell::of(&network).run(&countersign))?;
-    Ok(())
+    for line in [checkpoint, countersign] {
+        wait_for("a new key", || staff.run(&format!("{line} --trust-map --ticket {ticket}")))?;
+    }
+    wait_for("the new checkpoint", || {
+        let status = Shell::of(&network).json(&format!("status --ticket {ticket}"))?;
+        ensure!(status["sections"][0]["from_checkpoint"] == true, "it has none");
+        Ok(())
+    })
 }
 
 /// The thief keeps the proposals that nobody has countersigned, and signs them out of order.
@@ -210,8 +209,8 @@ impl Twins {
     /// The same with these `options` for `steward init`.
     fn found(options: &str) -> Result<Self> {
         let (shell, port) = (Shell::new(), free_port());
-        let first =
-            shell.run(&format!("steward init --address 127.0.0.1:{port} --elders 4 {options}"))?;
+        let init = format!("init --address 127.0.0.1:{port} --elders 4 {options}");
+        let first = with_checkpoint_keys(&shell, "steward", &init)?;
         shell.script("cp -a founder twin && sectionstore node vouch --dir twin && cp -a steward thief && sectionstore steward grant > grant && chmod 600 grant")?;
         let mut twins = Self { shell, tickets: Default::default(), nodes: Vec::new() };
         for (side, (founder, steward, nodes)) in
@@ -667,7 +666,8 @@ fn s48_a_false_checkpoint_misleads_only_those_without_a_map_and_the_root_brings_
     let misled = twins.join("steward", "misled", &format!("--ticket {false_ticket}"))?;
     await_adults(&reader, false_ticket, 9)?;
 
-    twins.shell.delivers(&format!("steward replace-key service --yes --ticket {ticket}"))?;
+    let replace = format!("replace-key service --yes --ticket {ticket}");
+    with_checkpoint_keys(&twins.shell, "steward", &replace)?;
     let announce = format!("steward announce {}", twins.shell.path("steward/notice").display());
     reader.delivers(&format!("{announce} --ticket {false_ticket}"))?;
     reader.refuses(&true_checkpoint, "--trust-map");

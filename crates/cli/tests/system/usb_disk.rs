@@ -132,9 +132,9 @@ fn the_root_key_works_from_a_disk_without_permissions_and_other_keys_get_advice_
         "named 0 stable contacts"
     );
     shell.run("steward replace-key steward --gather disk/draft")?;
-    shell.run("steward sign disk/draft --root-key disk/root-key --yes")?;
+    shell.run("steward sign disk/draft --root-key disk/root-key --new-key disk/key --yes")?;
     assert_eq!(
-        shell.run("steward replace-key steward --deliver disk/draft")?,
+        shell.run("steward replace-key steward --deliver disk/draft --new-key disk/key")?,
         "replaced the steward's key"
     );
 

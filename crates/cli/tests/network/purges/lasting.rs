@@ -66,7 +66,7 @@ fn a_new_service_key_delivers_nothing_that_its_folder_has_revoked_offline() -> R
     let newest = notices_in(&archive, "steward")?.versions();
     assert!(notices_in(&archive, "old")?.versions().steward > newest.steward);
 
-    shell.delivers("steward replace-key service --trust-map --yes --dir old")?;
+    shell.delivers("steward replace-key service --yes --dir old")?;
     let ask = async |client: &Client| Ok(client.notices_of_network().await?.versions());
     let theirs = with_client(&archive, ask)?;
     assert!(theirs.root > newest.root);

@@ -250,9 +250,9 @@ fn a_rebuilt_folder_ends_the_adopters_grant_and_withdraws_an_adopted_file() -> R
     };
     let scan = save("scan", 10_000)?;
     archive.steward("adopt")?;
+    save("note", 100)?;
     archive.steward("replace-key steward --overrule --dir rebuilt --root-key steward/root-key")?;
     archive.has(&scan, "scan")?;
-    save("note", 100)?;
     let said = archive.shell.script("! sectionstore steward adopt --yes 2>&1")?;
     assert!(said.contains("the grant has been revoked"), "{said}");
     let done = archive.shell.json(&format!("steward withdraw {scan} --yes --dir rebuilt"))?;
