@@ -55,7 +55,7 @@ groups:
         expr: sectionstore_deny_list_mistakes > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot use all of its deny list. Its log says why."
+          summary: "{{ $labels.instance }} cannot use the file of its deny list. Its log says why."
 
       - alert: SectionstoreGatewayTooOld
         expr: sectionstore_too_old > 0

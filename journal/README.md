@@ -121,6 +121,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [years-review.md](years-review.md) | An attack on notices, names and purges by someone who did not write them. |
 | [withdrawal.md](withdrawal.md) | Withdrawing a record from readers, and purging it. |
 | [takedowns.md](takedowns.md) | What a line of the deny list covers and spares, and finding that in bounded memory. |
+| [deny-list.md](deny-list.md) | A command resolves each denial once, and the gateway only loads the result. |
 | [lab.md](lab.md) | One harness for real processes, with only the judge apart. |
 | [local-networks.md](local-networks.md) | How `dev` runs a network, and what "ready" means. |
 | [registers.md](registers.md) | Each grant lists its nameless records in a name of its own. |

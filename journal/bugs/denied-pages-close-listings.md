@@ -1,6 +1,6 @@
 # A large denied folder closes listings once it has changed
 
-**Fixed for S3.** An independent test of the gateway found it. 0.4.0 has it too.
+**Closed in 0.6.0,** where [a command resolves each denial once](../deny-list.md). The rest of this page is about the gateway that followed lines of text. An independent test of the gateway found it. 0.4.0 has it too.
 
 **How it showed.** A folder of 1,500 files was denied by `NAME@1/box`, and one file was corrected. Every recursive listing of the bucket then got 451.
 

@@ -1,6 +1,6 @@
 # A URL with a remark denies nothing
 
-**Fixed.** An independent test of the gateway found it. 0.4.0 has it too.
+**Closed in 0.6.0,** where [a command resolves each denial once](../deny-list.md). The rest of this page is about the gateway that followed lines of text. An independent test of the gateway found it. 0.4.0 has it too.
 
 **How it showed.** A line had a record's URL and then a space and a remark, a full stop or a bracket. It counted as a mistake, but the record was served.
 

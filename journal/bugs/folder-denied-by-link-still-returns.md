@@ -1,6 +1,6 @@
 # A denied folder returns if the collection is given by a link
 
-**Fixed.** An independent test of [the fix](folder-denied-by-link-returns-with-a-new-file.md) found it.
+**Closed in 0.6.0,** where [a command resolves each denial once](../deny-list.md). The rest of this page is about the gateway that followed lines of text. An independent test of [the fix](folder-denied-by-link-returns-with-a-new-file.md) found it.
 
 **How it showed.** `LINK/private` was denied, a file was added there, and a gateway with no earlier state started with the new link as `--collection`. It served the denied letter.
 

@@ -1,6 +1,6 @@
 # A deny line for a stranger's link closes a path for good
 
-**Fixed for restarts.** Found by an independent test of the mends.
+**Closed in 0.6.0,** where [a command resolves each denial once](../deny-list.md). The rest of this page is about the gateway that followed lines of text. Found by an independent test of the mends.
 
 **How it showed.** If a deny line gives `LINK/path` and LINK is withdrawn, a restarted gateway refuses that path in its own collection.
 

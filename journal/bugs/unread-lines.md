@@ -1,6 +1,6 @@
 # One unreadable version closes all outside the collection
 
-**Open, and no fix has been tried.**
+**Closed in 0.6.0,** where [a command resolves each denial once](../deny-list.md). The rest of this page is about the gateway that followed lines of text.
 
 **How it shows.** A deny line gives `NAME/path`, and one version of that name cannot be read. Every record outside `--collection` then gets 503.
 

@@ -241,13 +241,14 @@ def refusals(net):
 
         net.phase('a denied path gets a new file in each version')
         publish('letters/private', small(net, ''))
-        with open(deny_list := net.work + '/denied', 'w') as file:
-            file.write('letters/private\n')
+        open(deny_list := net.work + '/denied', 'w').close()
+        net.deny(deny_list, 'letters/private')
         gateway = net.add_gateway(64, 'main', '--deny-list', deny_list)
         for _ in range(4):
             own = surely(lambda: net.put('archivist', small(net, '')))
             written = publish('letters/private', own['files'])
-            net.note('deny', by=gateway.name, a=net.now() - 2, files=list(own['files'].values()))  # The line itself is old.
+            net.note('deny', by=gateway.name, a=net.deny(deny_list, 'letters/private'), files=list(own['files'].values()))
+            time.sleep(2.1)
             net.read(own, gateway)
             net.read(written, gateway)
 

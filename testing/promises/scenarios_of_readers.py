@@ -121,8 +121,14 @@ def browsing(net: Network) -> None:
     scan = surely(lambda: net.put('archivist', {'': files['bag-1/scan']}))
     net.folders.remove(scan)
 
+    deny_list.touch()
+    lists = []
+    for bag in ('bag-1', 'bag-2'):
+        net.deny(deny_list, f"{bags['link']}/{bag}")
+        lists.append(deny_list.read_text())
+
     def change_the_list() -> None:
-        Path(net.work, 'draft').write_text(f"{bags['link']}/bag-1\n" + f"{bags['link']}/bag-2\n" * random.randrange(2))
+        Path(net.work, 'draft').write_text(random.choice(lists))
         Path(net.work, 'draft').rename(deny_list)
 
     def put() -> None:
@@ -206,7 +212,7 @@ def searched(net: Network) -> None:
         if words:
             surely(lambda: net.steward('notice', *words))
         else:
-            deny_list.write_text(f'{NAME}/letters/{paths[0]}\n')
+            began = net.deny(deny_list, f'{NAME}/letters/{paths[0]}')
         net.note('takedown', a=began, paths=paths, is_down=is_down)
     with unrest(net), net.meanwhile((0.3, ask), (12, lambda: restart(net, random.choice(bucket.gateways)))):
         time.sleep(12)

@@ -271,7 +271,7 @@ def meddled(net):
 
 @scenario
 def denied(net):
-    """A gateway's deny list gains lines while it runs, is off and is cut off. Its cache on disk meets a crash and rot."""
+    """A gateway's deny list gains records while it runs, is off and is cut off. Its cache on disk meets a crash and rot."""
     net.found(20, '--elders 10', destroys=True)
     net.fill(100)
     deny_list = net.work + '/denied'
@@ -279,10 +279,7 @@ def denied(net):
     gateway = net.add_gateway(64, 'main', '--deny-list', deny_list)
 
     def deny(line, *files):
-        began = net.now()
-        with open(deny_list, 'a') as file:
-            file.write(line + '\n')
-        net.note('deny', by=gateway.name, a=began, files=files)
+        net.note('deny', by=gateway.name, a=net.deny(deny_list, line), files=files)
 
     def boxed():
         """A folder, and its letter's own link. The gateway has served both."""
@@ -331,14 +328,13 @@ def denied(net):
                          deny(folder['link'], *folder['files'].values()), time.sleep(2.1)))
         at_once(lambda: ask(letter), lambda: (time.sleep(8), net.heal(cut)))
 
-        net.phase('a folder is denied while it is withdrawn, and the withdrawal is undone')
+        net.phase('a folder is withdrawn, and denied once that is undone')
         folder, letter = boxed()
         files = list(folder['files'].values())
         number = surely(lambda: net.steward('withdraw', 'withdraw', folder['link'], files=files))['number']
         time.sleep(6)
-        deny(folder['link'], *files)
-        time.sleep(3)
         surely(lambda: net.steward('undo', 'withdraw', '--undo', number, files=files))
+        deny(folder['link'], *files)
         for _ in range(5):
             time.sleep(2)
             ask(letter, folder)

@@ -62,6 +62,13 @@ impl Access {
         words::parse("ticket", &self.ticket)
     }
 
+    /// The flags with which another command reaches the same network and folder.
+    pub fn flags(&self) -> String {
+        let flag = |name, value: &std::path::Path| format!(" --{name} {}", console::quoted(value));
+        let map_dir = self.map_dir().map(|dir| flag("map-dir", &dir));
+        flag("ticket", self.ticket.as_ref()) + &map_dir.unwrap_or_default()
+    }
+
     /// Runs `work` with a client, and saves the client's map however the work ends.
     /// Gives none if the user interrupts it.
     pub async fn run_until_interrupted<T>(

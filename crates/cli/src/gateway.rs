@@ -3,13 +3,13 @@
 pub mod s3_keys;
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use sectionstore_client::{Client, Error, Link, Root};
-use sectionstore_gateway::{Config, DenyList, S3Settings, TrustedProxy, Uploads};
-use sectionstore_protocol::{Grant, Hash, Network};
+use anyhow::{Context, Result, ensure};
+use sectionstore_client::{Client, Error, Root};
+use sectionstore_gateway::{Config, S3Settings, TrustedProxy, Uploads};
+use sectionstore_protocol::{Grant, Network};
 
 use crate::access::Access;
 use crate::console::{Console, note};
@@ -59,11 +59,11 @@ pub struct Args {
     /// Speak S3 too, at the same address, with the keys in this file from `s3-keys`. May be repeated
     #[arg(long, value_name = "FILE")]
     s3: Vec<PathBuf>,
-    /// Answer 451 for the links or URLs in this file, one to a line. Changes take effect at once
+    /// Answer 451 for the records that `deny add` has put in this file. Changes take effect at once
     #[arg(long, value_name = "FILE", env = "SECTIONSTORE_DENY_LIST")]
     deny_list: Option<PathBuf>,
     /// The name or link of the collection that is the gateway's front page. Its folders are kept in the
-    /// cache, and the deny list spares it
+    /// cache
     #[arg(long, value_name = "NAME-OR-LINK", env = "SECTIONSTORE_COLLECTION")]
     collection: Option<Root>,
     /// What the pages call the archive
@@ -81,14 +81,11 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self, console: Console) -> Result<()> {
-        let link = match &self.collection {
-            Some(Root::Link(link)) => Some(link.clone()),
-            Some(Root::Name(_, Some(_))) => bail!(
-                "--collection follows the newest version: give the name alone, or a version's link"
-            ),
-            _ => None,
-        };
-        let open = |file| self.open_deny_list(file, link);
+        ensure!(
+            !matches!(self.collection, Some(Root::Name(_, Some(_)))),
+            "--collection follows the newest version: give the name alone, or a version's link"
+        );
+        let open = |file| crate::deny::open(file, &self.access, self.collection.as_ref());
         let deny = self.deny_list.as_deref().map(open).transpose()?.unwrap_or_default();
         let usual = |name| Some(self.access.map_dir()?.join(name));
         let config = Config {
@@ -146,14 +143,6 @@ impl Args {
         }
         let limit = self.listing.limit();
         self.access.run(async |client| Ok(notes.send(client, grant, limit).await?)).await
-    }
-
-    fn open_deny_list(&self, file: &Path, collection: Option<Link>) -> Result<DenyList> {
-        let list = DenyList::open(file.into(), collection)?;
-        let Some(dir) = self.access.map_dir() else { return Ok(list) };
-        // Gateways with other lists may share the folder.
-        let id = Hash::of("deny list", std::path::absolute(file)?.as_os_str().as_encoded_bytes());
-        Ok(list.saved_in(dir.join(format!("{id}.denied"))))
     }
 
     fn uploads(&self) -> Result<Option<Uploads>> {

@@ -54,6 +54,8 @@ use tracing::warn;
 
 pub use crate::config::{Config, Uploads};
 pub use crate::deny::DenyList;
+pub use crate::deny::file::{BadList, Contents, Denial, Denials};
+pub use crate::deny::resolve::{Finding, Resolver, Sparing};
 pub use crate::proxy::{TrustedProxy, reader};
 pub use crate::s3::{S3Key, S3Settings};
 use crate::shared::Shared;
@@ -91,7 +93,7 @@ pub async fn serve(
     let greeted = Notify::new();
     let closed = tokio::select! {
         () = connections::accept(listener, router, shared.budget.clone(), proxies, stop) => return Ok(()),
-        never = shared.deny.keep_current(client.reader(), &shared.names, &shared.metrics) => Ok(never),
+        never = shared.deny.keep_current(&shared.metrics) => Ok(never),
         never = reach::keep_checking(&client, &shared.deny, &shared.is_ready, &greeted) => Ok(never),
         never = shared.tend_cache() => Ok(never),
         never = shared.search.keep_current(shared.read_ahead.is_some()) => Ok(never),

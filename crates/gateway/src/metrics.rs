@@ -81,7 +81,7 @@ impl Metrics {
             deny_mistakes: add(
                 r,
                 "deny_list_mistakes",
-                "Lines of the deny list that need attention",
+                "1 while the deny list's file cannot be used",
             ),
             registry,
         }

@@ -11,7 +11,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
 use futures_util::stream::FuturesUnordered;
@@ -56,26 +56,10 @@ const LOOKUPS_AT_ONCE: usize = 8;
 /// Earlier versions that are kept at hand, of under 1 KiB each.
 const EARLIER_VERSIONS: usize = 4096;
 
-/// Hears that a name has moved before any reader can, and so must not wait or call [`Names`].
-pub(crate) trait Watcher: Send + Sync {
-    /// The collection has a new version.
-    fn set_collection(&self, version: &CollectionVersion);
-
-    /// Notes the `heads` of a state of some generation, which was asked for then. Of the names that it `covers`,
-    /// it has no others. This does not wait for a version's record, which may be lost.
-    fn note_heads(
-        &self,
-        heads: &BTreeMap<Name, Head>,
-        covers: &dyn Fn(&Name) -> bool,
-        asked: (Generation, Instant),
-    );
-}
-
 pub(crate) struct Names {
     client: Client,
     /// Through the cache, for earlier versions.
     reader: Reader,
-    watcher: Arc<dyn Watcher>,
     collection: Option<Root>,
     state: Mutex<NamesState>,
     /// The collection's link. It is sent again whenever any name has moved.
@@ -143,17 +127,11 @@ pub(crate) enum Start {
 }
 
 impl Names {
-    pub fn new(
-        client: Client,
-        reader: Reader,
-        watcher: Arc<dyn Watcher>,
-        collection: Option<Root>,
-    ) -> Self {
+    pub fn new(client: Client, reader: Reader, collection: Option<Root>) -> Self {
         let link = if let Some(Root::Link(link)) = &collection { Some(link.clone()) } else { None };
         Self {
             client,
             reader,
-            watcher,
             collection,
             state: Mutex::default(),
             moved: watch::Sender::new(link),
@@ -216,8 +194,7 @@ impl Names {
         self.reaching_within(name, number, Duration::ZERO).await
     }
 
-    /// The same, with so much `patience` for the first sight of the name's section. Only readers have any:
-    /// the deny list must soon learn that a line leads nowhere, as it then denies what the line may have meant.
+    /// The same, with so much `patience` for the first sight of the name's section. Only readers have any.
     async fn reaching_within(
         &self,
         name: &Name,
@@ -396,10 +373,10 @@ impl Names {
     /// Reads the records of the section's newest versions. One that cannot be read is tried next time. Gives
     /// the heads of its collections: registers are not followed.
     async fn take(&self, section: &Section, asked: Instant) -> BTreeMap<Name, Head> {
-        let heads = section.collections().map(|(name, head)| (name.clone(), *head)).collect();
+        let heads: BTreeMap<_, _> =
+            section.collections().map(|(name, head)| (name.clone(), *head)).collect();
         let (reader, network) = (&self.client.reader(), self.client.network());
         let covers = |name: &Name| section.prefix().covers(&name.address(network));
-        self.watcher.note_heads(&heads, &covers, (section.generation, asked));
         let moved = {
             let mut state = self.state();
             state.seen.retain(|name, seen| {
@@ -457,14 +434,6 @@ impl Names {
             _ => {}
         }
         let link = (self.collection_name() == Some(&name)).then(|| version.link().clone());
-        if link.is_some() {
-            self.watcher.set_collection(&version);
-        }
-        self.watcher.note_heads(
-            &[(name.clone(), version.head())].into(),
-            &|_| false,
-            (generation, asked),
-        );
         state.seen.insert(name, LastSeen { version, generation, at: Instant::now() });
         self.moved.send_modify(|collection| *collection = link.or(collection.take()));
     }

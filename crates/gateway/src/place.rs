@@ -1,19 +1,12 @@
 //! What a reader asks for, once a name has been followed: a link, and a path within it.
 
-use sectionstore_client::{Link, Reference, Root};
+use sectionstore_client::Link;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Location {
     pub root: Link,
     /// Names with one slash between them, and none at either end.
     pub path: String,
-}
-
-impl Location {
-    /// Where the gateway serves it.
-    pub fn url(&self) -> String {
-        Reference::new(Root::Link(self.root.clone()), &self.path).url()
-    }
 }
 
 /// The `path` within `folder`, either of which may be empty.

@@ -60,12 +60,6 @@ pub(crate) enum Problem {
         "unavailable: this gateway has not heard lately what has been taken down; try again later"
     )]
     CutOff,
-    #[error(
-        "unavailable: this gateway has yet to find all that its deny list covers; try again later"
-    )]
-    Unwalked,
-    #[error("unavailable: this gateway's operator must mend its deny list; try again later")]
-    UnclearDenyList,
     #[error("{0}")]
     Limit(String),
     #[error("this folder has no images: each folder of images has a manifest of its own")]
@@ -103,13 +97,9 @@ impl Problem {
             Self::ReadOnly | Self::Client(Error::NotSaved(WriteError::Chunk(_))) => {
                 StatusCode::FORBIDDEN
             }
-            Self::Client(_)
-            | Self::Busy
-            | Self::Late
-            | Self::Index
-            | Self::CutOff
-            | Self::Unwalked
-            | Self::UnclearDenyList => StatusCode::SERVICE_UNAVAILABLE,
+            Self::Client(_) | Self::Busy | Self::Late | Self::Index | Self::CutOff => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
         }
     }
 }

@@ -42,7 +42,7 @@ impl Shared {
         let cache = Arc::new(Cache::new(source.clone(), config, budget.clone(), metrics.clone()));
         let (deny, collection) = (config.deny.clone(), config.collection.clone());
         let reader = Reader::new(cache.clone());
-        let names = Arc::new(Names::new(client.clone(), reader, deny.clone(), collection));
+        let names = Arc::new(Names::new(client.clone(), reader, collection));
         let read_ahead = (config.cache_mib > 0).then(|| {
             ReadAhead::new(cache.clone(), deny.clone(), budget.clone(), names.watch()).into()
         });

@@ -194,7 +194,7 @@ fn relay_list(input: &[u8]) -> Option<()> {
     Some(())
 }
 
-/// `/copies` reads its link as one such line. A line denies the URL under which it is served.
+/// `/copies`, `deny add` and `deny import` read such lines. Each means the same as the URL under which it is served.
 fn deny_list(input: &[u8]) -> Option<()> {
     // A mutation would never keep a word's checksum, so `@` stands for a link.
     let link = Link::File(FileLink { bytes: 1, top: vec![DATA.0] }).to_string();

@@ -6,10 +6,17 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result};
 use sectionstore_lab::wait_until;
+use serde_json::json;
 
 use crate::shell::Shell;
 use crate::start;
 use crate::transfer::{destroy, random};
+
+const GATEWAY: &str = "gateway --listen 127.0.0.1:0 --cache-mib 0 --map-dir map --deny-list denied";
+
+fn status(shell: &Shell, url: &str) -> Result<String> {
+    shell.script(&format!("curl -s -o /dev/null -w '%{{http_code}}' {url} || true"))
+}
 
 #[test]
 #[ignore = "slow: .ci/run runs it"]
@@ -29,31 +36,28 @@ fn nothing_denied_is_served_and_nothing_spared_refused_while_the_list_changes_an
     let spared = [format!("{root}/b/bagit.txt"), format!("{root}/b/scan")];
     let shared = put("hostile/real/b/bagit.txt")?;
 
-    shell.write("denied", format!("{root}/a"));
+    let deny = |what: &str| shell.run(&format!("deny add {what} --deny-list denied"));
+    let said = deny(&format!("{root}/a"))?;
+    assert!(said.contains("1 file and 27 chunks") && said.contains("/b/bagit.txt"), "{said}");
     let options = format!("--listen 127.0.0.1:0 --cache-mib 0 --collection {root}");
     let gateway = shell.spawn(&format!("gateway {options} --deny-list denied"), "log");
     let url = gateway.says("http://")?;
-    gateway.says("covers 27 chunks, and spares 1 that the collection reaches by other paths")?;
-    gateway.says("\"/b/bagit.txt\"")?;
-    let status = |place: &str| {
-        shell.script(&format!("curl -s -o /dev/null -w '%{{http_code}}' {url}/a/{place} || true"))
-    };
-    // Replaces the list, and waits until the gateway has acted on it.
-    let list = |lines: String, says: &str| {
-        let before = gateway.count(says);
-        shell.write("draft", lines);
-        fs::rename(shell.path("draft"), shell.path("denied"))?;
-        wait_until(says, || Ok(gateway.count(says) > before))
-    };
+    let status = |place: &str| status(&shell, &format!("{url}/a/{place}"));
     let faults = || {
         let nodes = network.nodes()?;
-        list(format!("{root}/a\n{hostile}"), "line 2 of")?;
+        let doubt = deny(&format!("{hostile} --collection {root}")).unwrap_err().to_string();
+        assert!(doubt.contains("--spare-collection"), "{doubt}");
+        deny(&format!("{hostile} --collection {root} --spare-collection"))?;
+        wait_until("the new denial", || Ok(status(&hostile)? == "451"))?;
         nodes[..2].iter().try_for_each(|node| network.kill(node))?;
-        list(format!("{root}/aa\n{hostile}"), "does not have")?;
+        assert!(deny(&format!("{root}/aa")).unwrap_err().to_string().contains("is not denied"));
         nodes[2..].iter().try_for_each(|node| network.pause(node))?;
-        list(format!("{root}/a"), "cannot be read")?;
+        shell.script("cp denied sound; head -c 300 sound > denied")?;
+        gateway.says("is damaged")?;
+        shell.script("mv sound denied")?;
+        shell.run("deny remove 2 --deny-list denied")?;
         nodes[2..].iter().try_for_each(|node| network.resume(node))?;
-        list(format!("#\n#\n{root}/a"), "line 3 of")?;
+        wait_until("the lifted denial", || Ok(status(&hostile)? == "200"))?;
         wait_until("the shared file", || Ok(status(&shared)? == "200"))
     };
 
@@ -77,71 +81,101 @@ fn nothing_denied_is_served_and_nothing_spared_refused_while_the_list_changes_an
 }
 
 #[test]
-fn a_restarted_gateway_refuses_a_denied_folders_files_although_it_cannot_read_the_folder()
--> Result<()> {
+fn a_gateway_refuses_a_denied_folders_files_although_nobody_can_read_the_folder() -> Result<()> {
     let network = start("--nodes 5 --elders 1 --gateways 0");
     let shell = Shell::of(&network);
     shell.script("mkdir box; echo private > box/letter")?;
     let (folder, letter) = (shell.run("put box")?, shell.run("put box/letter")?);
-    shell.write("denied", &folder);
-    let line = "gateway --listen 127.0.0.1:0 --cache-mib 0 --map-dir map --deny-list denied";
-    let status = |url: &str| {
-        shell.script(&format!("curl -s -o /dev/null -w '%{{http_code}}' {url}/a/{letter}"))
-    };
-    let gateway = shell.spawn(line, "first.log");
-    let url = gateway.says("http://")?;
-    wait_until("the refusal", || Ok(status(&url)? == "451"))?;
-    wait_until("the record of that", || Ok(shell.script("ls map/*.denied").is_ok()))?;
-    drop(gateway);
-
+    shell.run(&format!("deny add {folder} --deny-list denied --note Complaint"))?;
     let manifest = folder.parse::<sectionstore_client::Link>()?.top()[0];
     let manifest = [manifest.into()].into();
     network.await_copies(&manifest, 5)?;
     destroy(&network, &manifest)?;
-    let gateway = shell.spawn(line, "second.log");
-    let url = gateway.says("http://")?;
-    assert_eq!(status(&url)?, "451");
-    gateway.says("a part cannot be read yet")?;
-    assert_eq!(status(&url)?, "451");
+    let refusal = shell.run(&format!("deny add {folder} --deny-list denied")).unwrap_err();
+    assert!(refusal.to_string().contains("cannot be read"), "{refusal}");
+    let listed = shell.json("deny list --deny-list denied")?;
+    let row = json!({"number": 1, "record": folder, "note": "Complaint", "complete": true, "files": 1, "chunks": 2});
+    assert_eq!(listed["denials"], json!([row]));
+
+    let gateway = shell.spawn(GATEWAY, "log");
+    let letter = format!("{}/a/{letter}", gateway.says("http://")?);
+    assert_eq!(status(&shell, &letter)?, "451");
+    assert!(shell.run("deny remove 1 2 --deny-list denied").is_err());
+    shell.run(&format!("deny remove {folder} --deny-list denied"))?;
+    wait_until("the letter", || Ok(status(&shell, &letter)? == "200"))?;
+    drop(gateway);
     shell.write("denied", "");
-    wait_until("the letter", || Ok(status(&url)? == "200"))
+    assert!(shell.run(GATEWAY).unwrap_err().to_string().contains("is damaged"));
+    Ok(())
 }
 
-/// The staff's guide advises this order before the steward's key is replaced.
 #[test]
-fn deny_line_under_withdrawal() -> Result<()> {
+fn denying_a_withdrawn_folder_fails_and_is_finished_after_the_undo() -> Result<()> {
     let network = start("--nodes 5 --elders 1 --gateways 0");
     let shell = Shell::of(&network);
     shell
         .script("mkdir -p box/private; echo private > box/private/letter; echo public > box/map")?;
-    let put = |path: &str| shell.run(&format!("put {path}"));
-    let (root, map) = (put("box")?, put("box/map")?);
+    let (root, map) = (shell.run("put box")?, shell.run("put box/map")?);
     // Saved by itself too, it would be a record that a withdrawal of its folder spares.
     let letter = shell.json(&format!("ls {root}/private"))?["entries"][0]["link"].clone();
     let letter = letter.as_str().context("no link")?.to_owned();
     shell.write("denied", "");
-    let gateway = shell.spawn("gateway --listen 127.0.0.1:0 --deny-list denied", "log");
+    let gateway = shell.spawn(GATEWAY, "log");
     let url = gateway.says("http://")?;
-    let status = |link: &str| {
-        shell.script(&format!("curl -s -o /dev/null -w '%{{http_code}}' {url}/a/{link}"))
-    };
+    let status = |link: &str| status(&shell, &format!("{url}/a/{link}"));
     let dir = network.dir().join("steward");
     let withdraw =
         |what: &str| shell.run(&format!("steward withdraw {what} --yes --dir {}", dir.display()));
+    let deny = || shell.json(&format!("deny add {root}/private --deny-list denied"));
     withdraw(&format!("{root}/private"))?;
-    wait_until("the withdrawal", || Ok(status(&letter)? == "451"))?;
-    shell.write("denied", format!("{root}/private"));
-    gateway.says("line 1 of the deny list")?;
+    wait_until("the withdrawal", || {
+        Ok(shell.run(&format!("deny add {root}/private --deny-list trial")).is_err())
+    })?;
+    assert!(deny().unwrap_err().to_string().contains("cannot be read"));
+    gateway.says("the deny list now has 1 links")?;
     wait_until("other records", || Ok(status(&map)? == "200"))?;
 
     withdraw("--undo 1")?;
-    // Once the gateway refuses this, it has heard of the undoing too.
-    withdraw(&map)?;
-    let is_refused = || {
-        let status = status(&letter)?;
-        assert_ne!(status, "200", "a file of the denied folder is served");
-        anyhow::Ok(status == "451")
-    };
-    wait_until("the undoing", || is_refused().and_then(|_| Ok(status(&map)? == "451")))?;
-    wait_until("the refusal", is_refused)
+    wait_until("the undoing", || Ok(status(&letter)? == "200"))?;
+    assert_eq!(status(&format!("{root}/private/letter"))?, "451");
+    wait_until("the whole denial", || Ok(deny().is_ok_and(|it| it["denials"][0]["number"] == 1)))?;
+    wait_until("the refusal", || Ok(status(&letter)? == "451"))
+}
+
+#[test]
+fn an_old_list_stops_a_gateway_which_prints_the_command_that_converts_it() -> Result<()> {
+    let network = start("--nodes 5 --elders 1 --gateways 0");
+    let shell = Shell::of(&network);
+    shell.script(
+        "mkdir -p t/a t/b; echo = | tee t/a/same > t/b/same; echo 1 > t/a/x; echo 2 > t/y",
+    )?;
+    shell.run("put t --into sample --no-wait --yes")?;
+    let old = "\u{feff}# Complaint: sample/y\r\nhttps://archive.example/c/sample/a?view\r\n";
+    let faulty =
+        format!("{old}sample/y # reported\nsample\nlink1abc\n/c/sample/a?view/c/sample/y\n");
+    shell.write("denied", &faulty);
+    let refusal = shell.run(GATEWAY).unwrap_err().to_string();
+    let command = refusal.split_once("convert them with: ").context("no command")?.1.trim();
+    let said = shell.script(&format!("! {command} 2>&1"))?;
+    assert!(said.contains("nothing is written, as 4 lines"), "{said}");
+    assert_eq!(fs::read_to_string(shell.path("denied"))?, faulty);
+    assert!(shell.run("deny add sample/y --deny-list denied").is_err());
+
+    shell.write("denied", old);
+    let said = shell.script(&format!("{command} 2>&1"))?;
+    assert!(said.contains("line 1 is a comment") && said.contains("sample/b/same"), "{said}");
+    assert_eq!(fs::read_to_string(shell.path("denied.old"))?, old);
+    let gateway = shell.spawn(GATEWAY, "log");
+    let url = gateway.says("http://")?;
+    let status = |path: &str| status(&shell, &format!("-L {url}/c/sample/{path}"));
+    wait_until("the spared file", || Ok(status("b/same")? == "200"))?;
+    assert_eq!([status("a/x")?, status("y")?], ["451", "200"]);
+
+    // As a script from before may do.
+    shell.script("echo sample/y >> denied")?;
+    gateway.says("deny import")?;
+    shell.script(command)?;
+    wait_until("the appended line", || Ok(status("y")? == "451"))?;
+    assert_eq!(status("a/x")?, "451");
+    Ok(())
 }

@@ -468,13 +468,11 @@ def takedowns() -> None:
     until(lambda: outcome(ONE.get_object, **at("t/withdrawn/a")) == "451 AccessDenied")
     holds(ONE, "t/withdrawn")
     denied = shell("sectionstore ls sample/t/denied --json | grep -o 'link1[0-9a-z]*' | tail -1")
-    Path("denied").write_text("sample/t/denied\n")
+    shell("sectionstore deny add sample/t/denied --deny-list denied")
     with gateway("--s3", f"{os.environ['DEV']}/dev.json", "--deny-list", "denied", "--collection", "sample") as url:
-        # A path is refused from the start. Its bytes get 503 until the line has been followed, and never 200.
-        same(status(f"{url}/c/sample/t/denied/a"), "451")
-        by_link = ThreadPoolExecutor().submit(decided, lambda: status(f"{url}/a/{denied}"))
+        same(status(f"{url}/a/{denied}"), "451")
+        same(decided(lambda: status(f"{url}/c/sample/t/denied/a")), "451")
         holds(client(url), "t/denied")
-        same(by_link.result(), "451")
         same(listed("t/", s3=client(url)), ["t/kept"])
 
 
@@ -484,7 +482,7 @@ def denied_pages() -> None:
     kept = ["d/large/page-0001.txt", "d/public"]
     for key in kept:
         ONE.put_object(**at(key), Body=b"corrected")
-    Path("denied").write_text(f"sample@{version}/d/large\n")
+    shell(f"sectionstore deny add sample@{version}/d/large --deny-list denied")
     with gateway("--s3", f"{os.environ['DEV']}/dev.json", "--deny-list", "denied", "--collection", "sample") as url:
         s3 = client(url)
         until(lambda: outcome(s3.get_object, **at("d/large/page-1500.txt")) == "451 AccessDenied")

@@ -160,8 +160,7 @@ fn serve_behind_https(guide: &mut Guide, office: &Machine, server: &Machine) -> 
     let logged = gateway.says("wrong token")?;
     assert!(!logged.contains("127.0.0.1") && !logged.contains("192.0.2.99"), "{logged}");
 
-    server.run(&guide.take("denied"))?;
-    gateway.says("covers 1 chunks, and spares 0")?;
+    assert!(server.run(&guide.take("deny add"))?.contains("covers 1 file and 1 chunk."));
     let refusal = || office.run(&format!("{list}private")).err().map(|error| error.to_string());
     wait_until("451", || Ok(refusal().is_some_and(|error| error.contains("error: 451"))))?;
 

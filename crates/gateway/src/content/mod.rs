@@ -158,7 +158,7 @@ impl Content {
         if asked.path.is_empty() && !is_mirror {
             return Ok(false);
         }
-        let Start::At { place, version } = deny.start(names, asked).await? else {
+        let Start::At { place, version } = names.start(asked).await? else {
             return Ok(false);
         };
         let lease = budget.lease(0).await?;
@@ -184,7 +184,7 @@ impl Content {
         // rclone puts `./` before a name with a colon in it. No entry has that name.
         let path = Vec::from_iter(asked.path.split('/').filter(|name| *name != ".")).join("/");
         let asked = Reference { path, ..asked };
-        let (place, version) = match deny.start(names, &asked).await? {
+        let (place, version) = match names.start(&asked).await? {
             Start::At { place, version } => (place, version),
             Start::Unconfirmed(last_seen) => {
                 if let Root::Name(name, seen) = &last_seen.root

@@ -1,347 +1,199 @@
-//! What the operator has taken down. `docs/takedowns.md` describes the list, and
-//! [`sectionstore_client::cover`] says what a line covers.
+//! What the operator has denied, and what the steward has withdrawn.
 //!
-//! This file has what is known to be covered, by which [`verdict`] judges requests. [`follow`] finds the chunks under
-//! the lines. A new version makes a line with its name unfinished again, and may end what the collection has
-//! spared: see [`moves`].
+//! A command [resolves](resolve) each denial once, into a [`file`] of links and chunks. The gateway only loads that,
+//! before it listens and whenever it changes, and [`verdict`] judges requests by it. So no request waits for the list,
+//! and no failure of the network changes what it says.
 //!
-//! What the steward has withdrawn is refused on every path, the collection's too, and before any cache.
-//! A gateway that cannot know what that is serves no record: see [`notices`]. Nor does one whose
-//! [`list`] has a line that may have been meant for any.
+//! What the steward has withdrawn is refused on every path, and before any cache. A gateway that cannot know what that
+//! is serves no record: see [`notices`].
 
-mod follow;
-mod likeness;
-mod linked;
-mod list;
-mod moves;
-mod named;
+pub mod file;
 mod notices;
-mod saved;
+pub mod resolve;
 mod verdict;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::convert::Infallible;
-use std::io;
-use std::path::PathBuf;
-use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::Duration;
 
-use sectionstore_client::cover::{Paths, TakedownLine};
-use sectionstore_client::{Error, Link, Name, Reader, Reference, Root};
+use sectionstore_client::{Error, Link, Reader};
 use sectionstore_protocol::Address;
-use sectionstore_protocol::names::Head;
 use sectionstore_protocol::notice::{Takedown, Takedowns};
-use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
+use tracing::{error, info};
 
-use self::follow::DenyFollower;
-use self::linked::Sightings;
-use self::list::ParsedList;
-use self::moves::Standing;
-use self::named::{LeadsTo, NamedLine};
+use self::file::{BadList, Contents, Denials};
 use self::notices::Heard;
 pub(crate) use self::notices::unless_withdrawn;
 pub(crate) use self::verdict::{Admitted, ListedRow};
 use crate::metrics::Metrics;
-use crate::names::{Names, Start};
 use crate::problem::Problem;
 
 /// A million covered chunks take a tenth of a second each time.
 const PURGE_EVERY: Duration = Duration::from_secs(600);
-/// How long a request waits while it cannot be judged, as just after a start, and how often it looks.
+/// A change of the file takes effect within a second, of which this leaves most for reading it.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// How long a request waits for the steward's takedowns, as just after a start, and how often it looks.
 const DOUBT: (Duration, Duration) = (Duration::from_secs(3), Duration::from_millis(50));
 
 /// A deny list and its file. The default denies nothing.
 #[derive(Default)]
 pub struct DenyList {
-    file: Option<PathBuf>,
-    /// Where the chunks that its lines cover are [`saved`].
-    saved_in: Option<PathBuf>,
+    source: Option<Source>,
     denied: RwLock<Denied>,
     /// Tells [`Self::keep_purging`] that other chunks are covered.
     covered_anew: Notify,
-    /// Tells the follower that other chunks are taken down.
-    taken_down_anew: Notify,
-    /// Tells it that a further path spares nothing.
-    sighted_anew: Notify,
 }
 
-/// The lines that have been followed to their ends, by their URLs.
-type Walked = HashMap<String, Walk>;
-
-#[derive(Clone, Serialize, Deserialize)]
-struct Walk {
-    reach: Reach,
-    /// The withdrawn chunks that were met on the way. Nobody can read what lies behind those, so the line
-    /// must be followed again once one is back.
-    hidden: Vec<Address>,
+#[derive(Clone)]
+struct Source {
+    file: PathBuf,
+    /// Exists once `file` has had a list. If that is then empty, it has been cut short, and is not merely new.
+    witness: Option<PathBuf>,
 }
 
-/// The versions in which a line has been followed.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-enum Reach {
-    /// It starts with a link, or with one version, and so never changes.
-    Whole,
-    /// Its name has none yet, or not the one that it is for.
-    NoVersion,
-    UpTo(Head),
+impl Source {
+    fn load(&self, has_had_a_list: bool) -> Result<Option<Listed>, BadList> {
+        let (file, witness) = (&self.file, self.witness.as_deref());
+        let Some(list) = Contents::read(file)?.strictly(file)? else {
+            let is_cut = has_had_a_list || witness.is_some_and(Path::exists);
+            return if is_cut { Err(BadList::Damaged(file.clone())) } else { Ok(None) };
+        };
+        if let Some(witness) = witness.filter(|it| !it.exists())
+            && let Err(cause) = std::fs::create_dir_all(sectionstore_os::folder_of(witness))
+                .and_then(|()| sectionstore_os::durable::replace(witness, b""))
+        {
+            error!(
+                "cannot write {witness:?}, so a deny list that is emptied stops no start: {cause}"
+            );
+        }
+        Ok(Some(Listed::new(&list)))
+    }
+}
+
+/// What all denials of a list come to.
+#[derive(Default, PartialEq)]
+struct Listed {
+    links: HashSet<Link>,
+    /// Sorted.
+    chunks: Vec<Address>,
+}
+
+impl Listed {
+    fn new(list: &Denials) -> Self {
+        let links = HashSet::from_iter(list.all().iter().flat_map(|it| it.all_links()).cloned());
+        let mut chunks = Vec::from_iter(list.all().iter().flat_map(|it| &it.chunks).copied());
+        // The index is kept out of a denied folder by its top page.
+        let folders = links.iter().filter(|link| matches!(link, Link::Folder(_)));
+        chunks.extend(folders.flat_map(Link::top));
+        chunks.sort_unstable();
+        chunks.dedup();
+        Self { links, chunks }
+    }
+
+    fn has_chunk(&self, chunk: &Address) -> bool {
+        self.chunks.binary_search(chunk).is_ok()
+    }
 }
 
 #[derive(Default)]
 struct Denied {
-    /// The link that is spared. It changes with each version of a collection that has a name.
-    collection: Option<Link>,
-    /// That version's name and number.
-    version: Option<(Name, u64)>,
-    /// Those in force. They have their chunks only until the follower has taken them over.
-    lines: Vec<TakedownLine>,
-    /// Those in force that start with a name. Until one has been found to lead anywhere, it holds in every version.
-    named: Vec<(NamedLine, LeadsTo)>,
-    /// Those of them that are for a folder within one version.
-    numbered_folders: Vec<NamedLine>,
-    /// Those that start with a link and may lead to a folder, by their URLs.
-    linked: HashMap<String, TakedownLine>,
-    sightings: Sightings,
-    /// The collection's paths that may turn out to spare nothing.
-    unsighted: Vec<String>,
-    /// Whether any path may. Then the chunks under the lines are undecided in the collection too.
-    has_unplaced: bool,
-    /// Whether all of it is, as the gateway has only just started, and has not tried to find those chunks.
-    awaits_unplaced: bool,
-    has_held_back: bool,
-    /// What `lines` cover, given `collection`.
-    paths: Paths,
-    /// Counts the changes of `named` and `paths`.
-    paths_edition: u64,
-    /// Those that the lines cover, sorted.
-    chunks: Vec<Address>,
-    /// Whether `chunks` are those for today's lines and collection. If not, some may turn out to be spared.
-    is_searched: bool,
-    /// Those under new lines, while the collection is searched for them.
-    undecided: HashSet<Address>,
-    /// Those under the lines that the collection `sparing` reaches by other paths, sorted.
-    spared: Vec<Address>,
-    sparing: Option<Link>,
-    /// Where names have been seen to stand since the start.
-    standings: HashMap<Name, Standing>,
-    walked: Walked,
-    /// The new lines all of whose chunks are `undecided`.
-    held_back: HashSet<String>,
-    /// Whether there is a line that is neither walked nor held back.
-    has_unwalked: bool,
-    /// Whether such a line is for one of the `numbered_folders`.
-    has_unwalked_folder: bool,
-    /// The lines outside any collection that the last search followed as far as it could.
-    tried: HashSet<String>,
-    /// Whether there is a line that is neither walked, held back nor tried.
-    has_untried: bool,
-    /// Whether the file has a line that may have been meant for any record, or cannot be read at all.
-    is_unclear: bool,
+    listed: Arc<Listed>,
+    has_had_a_list: bool,
     /// What the network's notices have taken down.
     takedowns: Takedowns,
     heard: Heard,
-    /// Counts the changes of `chunks` and `takedowns`, and the lifted lines.
+    /// Counts the changes of `listed` and `takedowns`.
     edition: u64,
 }
 
-impl Denied {
-    fn find_paths(&mut self) {
-        self.paths = Paths::new(&self.lines, self.collection.as_slice());
-        self.paths_edition += 1;
-        self.find_unwalked();
-    }
-
-    fn find_unwalked(&mut self) {
-        self.unsighted = self.unsighted_paths();
-        let walked =
-            Vec::from_iter(self.unplaced_folders().map(|it| self.is_walked(it, Reach::Whole)));
-        self.has_unplaced = !walked.is_empty();
-        self.awaits_unplaced = !self.has_held_back && walked.contains(&false);
-        let places = self.lines.iter().map(|line| (follow::place(line).url(), &line.path));
-        let named = self.named.iter().filter(|(line, _)| !self.is_up_to_date(line));
-        let unwalked = Vec::from_iter(
-            places
-                .filter(|(url, _)| {
-                    !self.is_walked(url, Reach::Whole) && !self.held_back.contains(url)
-                })
-                .chain(named.map(|(line, _)| (line.url(), &line.path))),
-        );
-        self.has_unwalked = !unwalked.is_empty();
-        let is_sighted = |url| self.sightings.get(url).is_some_and(|it| !it.paths.is_empty());
-        self.has_untried =
-            unwalked.iter().any(|(url, _)| !self.tried.contains(url) || is_sighted(url));
-        self.has_unwalked_folder = (self.numbered_folders.iter())
-            .any(|folder| unwalked.iter().any(|(_, path)| folder.covers_path(path)))
-            || unwalked.iter().any(|(url, _)| is_sighted(url));
-    }
-
-    /// Unless it has met a chunk that is no longer withdrawn.
-    fn last_walk(&self, url: &str) -> Option<&Walk> {
-        let is_hidden = |chunk| self.takedowns.of(chunk).is_some();
-        self.walked.get(url).filter(|walk| walk.hidden.iter().all(is_hidden))
-    }
-
-    fn is_walked(&self, url: &str, reach: Reach) -> bool {
-        self.last_walk(url).is_some_and(|walk| walk.reach == reach)
-    }
-
-    /// Whether `line` has been followed in every version that its name is known to have.
-    fn is_up_to_date(&self, line: &NamedLine) -> bool {
-        // A name that has not been looked up may be anywhere.
-        let standing = self.standings.get(&line.name);
-        self.is_walked(&line.url(), standing.map_or(Reach::Whole, |it| line.reach(it.head)))
-    }
-
-    /// Notes that a line has been followed, unless it has been that far before.
-    fn note_walked(&mut self, url: String, walk: Walk) {
-        if !self.is_walked(&url, walk.reach) {
-            self.walked.insert(url, walk);
-        }
-    }
-
-    /// The paths of the lines for a folder within one version of the collection. Once the folder has changed, no line covers its
-    /// path. But that path spares nothing, or adding a file to it would bring all the others back.
-    fn changed_folders(&self) -> impl Iterator<Item = &String> {
-        let name = self.version.as_ref().map(|(name, _)| name);
-        let numbered = self.numbered_folders.iter().filter(move |line| Some(&line.name) == name);
-        numbered.map(|line| &line.path).chain(self.sightings.values().flat_map(|it| &it.paths))
-    }
-
-    /// Whether a line with this name covers `path` in that version, or in the newest.
-    fn covers_name(&self, name: &Name, number: Option<u64>, path: &str) -> bool {
-        self.named.iter().any(|(line, leads_to)| {
-            line.covers(
-                name,
-                if *leads_to == LeadsTo::Nothing { line.number } else { number },
-                path,
-            )
-        })
-    }
-
-    fn is_covered(&self, chunk: &Address) -> bool {
-        self.chunks.binary_search(chunk).is_ok()
-    }
-
-    /// Fails if a record may be taken down without this list knowing it.
-    fn is_sure(&self, awaits_a_line: bool) -> Result<(), Problem> {
-        if !self.heard.is_current() {
-            Err(Problem::CutOff)
-        } else if self.is_unclear {
-            Err(Problem::UnclearDenyList)
-        } else if awaits_a_line {
-            Err(Problem::Unwalked)
-        } else {
-            Ok(())
-        }
-    }
-
-    /// Whether `chunk` is under a line, and it is not known whether the collection spares it.
-    fn is_undecided(&self, chunk: &Address) -> bool {
-        self.undecided.contains(chunk)
-            || self.sparing != self.collection && self.spared.binary_search(chunk).is_ok()
-    }
-
-    fn is_under_a_line(&self, chunk: &Address) -> bool {
-        self.is_covered(chunk)
-            || self.undecided.contains(chunk)
-            || self.spared.binary_search(chunk).is_ok()
-    }
-
-    /// Those of all lines in force.
-    fn urls(&self) -> impl Iterator<Item = String> {
-        let places = self.lines.iter().map(|line| follow::place(line).url());
-        places.chain(self.named.iter().map(|(line, _)| line.url()))
-    }
-}
-
 impl DenyList {
-    /// Reads the list in `file`, all of which must be well formed. It spares what `collection`
-    /// reaches, or else the newest version of the gateway's collection, if that has a name.
-    pub fn open(file: PathBuf, collection: Option<Link>) -> io::Result<Self> {
-        let ParsedList { places, named, mistakes, .. } = ParsedList::read(&file, None, &[]);
-        if !mistakes.is_empty() {
-            return Err(io::Error::other(mistakes.join("; ")));
-        }
-        let lines =
-            Vec::from_iter(places.into_keys().map(|at| TakedownLine::new(at.root, at.path)));
-        let named = named.into_keys().map(|line| (line, LeadsTo::Nothing)).collect();
-        let mut denied = Denied { collection, lines, named, ..Denied::default() };
-        denied.find_paths();
-        Ok(Self { file: Some(file), denied: denied.into(), ..Self::default() })
+    /// Reads the list in `file`. It makes the file `witness` once there is one, and then refuses an empty `file`.
+    pub fn open(file: PathBuf, witness: Option<PathBuf>) -> Result<Self, BadList> {
+        let source = Source { file, witness };
+        let (listed, this) =
+            (source.load(false)?, Self { source: Some(source), ..Self::default() });
+        listed.into_iter().for_each(|listed| this.enforce(listed));
+        Ok(this)
     }
 
-    /// Keeps what the lines cover in `file`, and begins with what an earlier run has left there. Lines that
-    /// have been taken out since are lifted as they would have been in that run.
-    #[must_use]
-    pub fn saved_in(self, file: PathBuf) -> Self {
-        let ((earlier, walked, sparing), mut denied) = (saved::load(&file), self.denied_mut());
-        (denied.walked, denied.sparing) = (walked, sparing);
-        denied.sightings = saved::load_sightings(&file);
-        let places: HashSet<_> = earlier.iter().map(follow::place).collect();
-        denied.lines.retain(|line| !places.contains(&follow::place(line)));
-        denied.lines.extend(earlier);
-        (denied.chunks, denied.spared) = follow::covered_and_spared(&denied.lines);
-        denied.find_paths();
-        drop(denied);
-        Self { saved_in: Some(file), ..self }
+    /// Takes up every change of the file. While that cannot be used, the last list stays in force.
+    pub(crate) async fn keep_current(&self, metrics: &Metrics) -> Infallible {
+        let Some(source) = &self.source else { return std::future::pending().await };
+        let revision = async || {
+            Some(sectionstore_os::revision(&tokio::fs::metadata(&source.file).await.ok()?))
+        };
+        let mut complaint = None;
+        loop {
+            let (seen, own, has_had) =
+                (revision().await, source.clone(), self.denied().has_had_a_list);
+            let loaded = tokio::task::spawn_blocking(move || own.load(has_had)).await;
+            let loaded = loaded.expect("loading does not panic");
+            // The process may only have been out of files.
+            let may_pass = matches!(loaded, Err(BadList::Io(..)));
+            metrics.deny_mistakes.set(loaded.is_err().into());
+            let said = complaint.take();
+            match loaded {
+                Ok(listed) => listed.into_iter().for_each(|listed| self.enforce(listed)),
+                Err(cause) => complaint = Some(advice(&cause)),
+            }
+            if let Some(new) =
+                complaint.as_ref().filter(|it| !may_pass || said.as_ref() != Some(it))
+            {
+                error!("{new}; the last list stays in force");
+            }
+            sleep(LOOK_EVERY).await;
+            while !may_pass && revision().await == seen {
+                sleep(LOOK_EVERY).await;
+            }
+        }
     }
 
-    /// Finds where `asked` starts, unless a line with its name covers it.
-    pub(crate) async fn start(&self, names: &Names, asked: &Reference) -> Result<Start, Problem> {
-        if let Root::Name(name, number) = &asked.root {
-            self.check_name(name, *number, &asked.path)?;
+    fn enforce(&self, listed: Listed) {
+        self.denied_mut().has_had_a_list = true;
+        // Comparing and freeing a large list must not hold requests up.
+        let old = self.denied().listed.clone();
+        if *old != listed {
+            let (links, chunks) = (listed.links.len(), listed.chunks.len());
+            let mut denied = self.denied_mut();
+            (denied.listed, denied.edition) = (listed.into(), denied.edition + 1);
+            drop(denied);
+            self.covered_anew.notify_one();
+            info!("the deny list now has {links} links and {chunks} chunks");
         }
-        let start = names.start(asked).await?;
-        if let Start::At { version: Some(version), .. } = &start {
-            self.check_name(version.name(), Some(version.number()), &asked.path)?;
-        }
-        Ok(start)
     }
 
-    /// Fails if a line with this name covers `path` in that version.
-    pub(crate) fn check_name(
-        &self,
-        name: &Name,
-        number: Option<u64>,
-        path: &str,
-    ) -> Result<(), Problem> {
-        let is_covered = self.denied().covers_name(name, number, path);
-        if is_covered { Err(Problem::Denied) } else { Ok(()) }
-    }
-
-    /// Takes up every change of the file.
-    pub(crate) async fn keep_current(
-        &self,
-        reader: Reader,
-        names: &Names,
-        metrics: &Metrics,
-    ) -> Infallible {
-        let Some(file) = &self.file else { return std::future::pending().await };
-        let mut follower = DenyFollower::new(self, reader.clone(), names, metrics);
-        tokio::select! {
-            never = follower.watch(file) => never,
-            never = self.keep_sighting(&reader, names) => never,
-        }
+    #[cfg(test)]
+    pub(crate) fn set(&self, list: &Denials) {
+        self.enforce(Listed::new(list));
     }
 
     /// Gives each covered chunk to `purge`: after each change, and now and then for what was still on its
     /// way to the disk.
     pub(crate) async fn keep_purging(&self, purge: impl Fn(Address)) -> Infallible {
         loop {
-            self.covered().into_iter().for_each(&purge);
+            let listed = self.denied().listed.clone();
+            listed.chunks.iter().copied().chain(self.withdrawn()).for_each(&purge);
             timeout(PURGE_EVERY, self.covered_anew.notified()).await.ok();
         }
     }
 
-    /// The chunks that the lines cover, and those that the steward has taken down.
-    pub(crate) fn covered(&self) -> Vec<Address> {
-        let (takedowns, mut chunks) = (self.takedowns(), self.denied().chunks.clone());
-        chunks.extend(takedowns.all(Takedown::Withdrawn).chain(takedowns.all(Takedown::Purged)));
-        chunks
+    /// The chunks that the steward has taken down.
+    pub(crate) fn withdrawn(&self) -> Vec<Address> {
+        let takedowns = self.takedowns();
+        takedowns.all(Takedown::Withdrawn).chain(takedowns.all(Takedown::Purged)).collect()
     }
 
-    /// It changes whenever [`Self::covered`] does, or a line is lifted.
+    /// Those, and the chunks that the denied links name themselves. A link that is served may name one too.
+    pub(crate) fn covered(&self) -> Vec<Address> {
+        let listed = self.denied().listed.clone();
+        listed.links.iter().flat_map(Link::top).copied().chain(self.withdrawn()).collect()
+    }
+
+    /// It changes whenever the list or the takedowns do.
     pub(crate) fn edition(&self) -> u64 {
         self.denied().edition
     }
@@ -355,63 +207,65 @@ impl DenyList {
             let mut denied = self.denied_mut();
             denied.takedowns = takedowns;
             denied.edition += 1;
-            denied.find_unwalked();
             self.covered_anew.notify_one();
-            self.taken_down_anew.notify_one();
         }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        let denied = self.denied();
-        denied.paths.is_empty() && denied.named.is_empty() && denied.takedowns.is_empty()
+        let Denied { listed, takedowns, .. } = &*self.denied();
+        listed.links.is_empty() && listed.chunks.is_empty() && takedowns.is_empty()
     }
 
-    /// Whether the takedowns are known to be current.
-    pub(crate) fn has_notices(&self) -> bool {
-        self.denied().heard.is_current()
-    }
-
-    /// Whether any record at all can be served.
+    /// Whether the takedowns are known to be current. If not, no record is served.
     pub(crate) fn can_serve(&self) -> bool {
-        self.has_notices() && !self.denied().is_unclear
+        self.denied().heard.is_current()
     }
 
     /// The takedowns, once they are current. It waits for that as long as a reader would.
     pub(crate) async fn current_takedowns(&self) -> Result<Takedowns, Problem> {
-        once_known(|| self.has_notices().then(|| self.takedowns()).ok_or(Problem::CutOff)).await
+        self.until_current(DOUBT.0).await.map(|()| self.takedowns())
     }
 
-    /// Fails if `link` has a chunk that is covered, or may be. A new path in the collection would spare that chunk.
-    /// For a line outside any collection it waits for only one attempt, or a stranger's lost record would stop all writes.
-    pub(crate) async fn check_new(&self, link: &Link, reader: &Reader) -> Result<(), Problem> {
-        let is_sure = |denied: &Denied| denied.is_sure(denied.has_untried);
-        once_known(|| is_sure(&self.denied())).await?;
-        if !self.is_empty() {
-            reader.chunks(link).await?.into_iter().try_for_each(|chunk| self.check(chunk))?;
+    async fn until_current(&self, patience: Duration) -> Result<(), Problem> {
+        let deadline = Instant::now() + patience;
+        while !self.can_serve() {
+            if Instant::now() >= deadline {
+                return Err(Problem::CutOff);
+            }
+            sleep(DOUBT.1).await;
         }
         Ok(())
     }
 
-    /// Fails if `chunk` is covered, or may turn out to be.
-    pub(crate) fn check(&self, chunk: Address) -> Result<(), Error> {
-        let denied = self.denied();
-        if denied.is_covered(&chunk) || denied.takedowns.of(&chunk).is_some() {
-            Err(Error::TakenDown(chunk))
-        } else if denied.is_undecided(&chunk) {
-            Err(Error::Unavailable(chunk))
-        } else {
-            Ok(())
+    /// Fails if `link` must not get a new path, as it is denied or has a chunk that is withdrawn.
+    pub(crate) async fn check_new(&self, link: &Link, reader: &Reader) -> Result<(), Problem> {
+        if self.is_denied(link) {
+            return Err(Problem::Denied);
         }
+        if !self.current_takedowns().await?.is_empty() {
+            reader.chunks(link).await?.into_iter().try_for_each(|it| self.check_withdrawn(it))?;
+        }
+        Ok(())
     }
 
-    /// The same, but it says that `chunk` is taken down only if no path serves it. A new version or a lifted line may
-    /// have given it one.
-    pub(crate) fn check_every_path(&self, chunk: Address) -> Result<(), Error> {
-        self.check(chunk).map_err(|refusal| {
-            let denied = self.denied();
-            let is_sure = denied.is_searched || denied.takedowns.of(&chunk).is_some();
-            if is_sure { refusal } else { Error::Unavailable(chunk) }
-        })
+    pub(crate) fn is_denied(&self, link: &Link) -> bool {
+        self.denied().listed.links.contains(link)
+    }
+
+    /// Whether no path serves `link`, as far as the link itself shows.
+    pub(crate) fn is_gone(&self, link: &Link) -> bool {
+        self.is_denied(link) || link.top().iter().any(|top| self.check_withdrawn(*top).is_err())
+    }
+
+    /// Fails if a link to `chunk` alone would be refused.
+    pub(crate) fn check(&self, chunk: Address) -> Result<(), Error> {
+        let is_denied = self.denied().listed.has_chunk(&chunk);
+        if is_denied { Err(Error::TakenDown(chunk)) } else { self.check_withdrawn(chunk) }
+    }
+
+    /// Fails if no path serves `chunk`.
+    pub(crate) fn check_withdrawn(&self, chunk: Address) -> Result<(), Error> {
+        self.denied().takedowns.of(&chunk).map_or(Ok(()), |_| Err(Error::TakenDown(chunk)))
     }
 
     fn denied(&self) -> RwLockReadGuard<'_, Denied> {
@@ -423,13 +277,9 @@ impl DenyList {
     }
 }
 
-/// Asks until there is an answer, for as long as a request waits in [`DOUBT`].
-async fn once_known<T>(ask: impl Fn() -> Result<T, Problem>) -> Result<T, Problem> {
-    let deadline = Instant::now() + DOUBT.0;
-    loop {
-        match ask() {
-            Err(_) if Instant::now() < deadline => sleep(DOUBT.1).await,
-            answer => return answer,
-        }
+fn advice(cause: &BadList) -> String {
+    match cause {
+        BadList::Text(_) => format!("{cause}: they deny nothing until `deny import` converts them"),
+        _ => cause.to_string(),
     }
 }

@@ -82,7 +82,7 @@ impl DenyList {
                     if !self.denied().heard.is_within(ASK_EVERY - ASK_AGAIN_EVERY / 2) {
                         questions.push(self.ask(client));
                     }
-                    let is_current = self.has_notices();
+                    let is_current = self.can_serve();
                     match (was_current.replace(is_current), is_current) {
                         (Some(true), false) => warn!("no record is served, as no node has given the lists of takedowns lately"),
                         (Some(false), true) => info!("the lists of takedowns have come, so records are served"),

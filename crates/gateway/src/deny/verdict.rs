@@ -1,13 +1,11 @@
-//! Whether a path, or a chunk under it, is served, denied or undecided.
+//! Whether a path, or a chunk under it, is served.
 //!
-//! [`Way::verdict`] decides that for each request, each row of a listing, and each piece of a transfer under way.
-//! What is undecided is waited for, and then gives 503. It is never shown as denied, as absent or as served.
+//! [`Way::judge`] decides that for each request, each row of a listing, and each piece of a transfer under way.
 //!
-//! A covered path is refused. Any other path in the collection is served without a look at its chunks, as a chunk
-//! that such a path reaches is never covered. So neither a failure of the network nor a line for a stranger's folder
-//! can take the collection down, except that what a folder shares with it waits once for [`linked`](super::linked).
-//! On all other paths, covered chunks are refused. Until all under some line have been
-//! found, any chunk may be one, so those paths are undecided.
+//! - A path is refused if it leads to or through a denied link.
+//! - Denied chunks count only at a bare `/a/LINK`. Anyone can write such a link to a piece of a denied file, while all
+//!   that has a path has been saved by a publisher. So a correction is served although it shares chunks.
+//! - Withdrawn chunks count everywhere. While the gateway does not know which those are, it waits, and then gives 503.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -16,131 +14,77 @@ use std::time::Duration;
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt};
 use sectionstore_client::{
-    CollectionVersion, Error, FileLink, Flaw, FolderEntry, FolderLink, Link, MAX_NESTING, Name,
-    Reader,
+    CollectionVersion, Error, FileLink, Flaw, FolderEntry, FolderLink, Link, MAX_NESTING, Reader,
 };
 use sectionstore_protocol::Address;
-use tokio::time::{Instant, sleep};
 
-use super::named::leads_through;
-use super::{DOUBT, Denied, DenyList};
-use crate::place::{Location, join};
+use super::{DOUBT, DenyList};
+use crate::place::Location;
 use crate::problem::Problem;
 
-/// How long a transfer under way waits while it is undecided. A connection that is silent for 60 s is closed.
+/// How long a transfer under way waits for the takedowns. A connection that is silent for 60 s is closed.
 const TRANSFER_WAITS: Duration = Duration::from_secs(15);
-
-enum Verdict {
-    Served,
-    Denied(Problem),
-    Undecided(Problem),
-}
-
-impl Verdict {
-    fn now(self) -> Result<(), Problem> {
-        match self {
-            Self::Served => Ok(()),
-            Self::Denied(why) | Self::Undecided(why) => Err(why),
-        }
-    }
-
-    async fn within(patience: Duration, ask: impl Fn() -> Self) -> Self {
-        let deadline = Instant::now() + patience;
-        loop {
-            match ask() {
-                Self::Undecided(_) if Instant::now() < deadline => sleep(DOUBT.1).await,
-                verdict => return verdict,
-            }
-        }
-    }
-
-    /// As a reader of `chunk` says it.
-    fn for_chunk(self, chunk: Address) -> Result<(), Error> {
-        match self {
-            Self::Served => Ok(()),
-            Self::Denied(_) => Err(Error::TakenDown(chunk)),
-            Self::Undecided(_) => Err(Error::Unavailable(chunk)),
-        }
-    }
-}
 
 /// How a request has come to a file or folder.
 struct Way {
     list: Arc<DenyList>,
-    /// The name and number by which it has come to its root.
-    version: Option<(Name, u64)>,
-    place: Location,
-    /// What the names of the path lead to, as far as that is known.
+    /// Its root, and what each name of its path leads to, as far as that is known.
     links: Vec<Link>,
-    /// Whether its root was the collection when the request began.
-    began_in_collection: bool,
-    /// The [`Denied::paths_edition`] that was last found not to cover it.
+    /// Whether it has neither a name nor a path.
+    is_bare: bool,
+    /// The list's edition that was last found not to have any of `links`.
     cleared: AtomicU64,
 }
 
 impl Way {
-    fn with(&self, path: String, links: Vec<Link>) -> Self {
-        let (list, version) = (self.list.clone(), self.version.clone());
-        let place = Location { root: self.place.root.clone(), path };
-        Self { list, version, place, links, cleared: u64::MAX.into(), ..*self }
-    }
-
-    /// On the path, and on these `chunks` under it.
-    fn verdict(&self, chunks: &[Address]) -> Verdict {
+    /// Fails if the path, or one of these `chunks` under it, is known to be refused.
+    fn judge(&self, chunks: &[Address]) -> Result<(), Problem> {
         let denied = self.list.denied();
-        let is_collection = denied.collection.as_ref() == Some(&self.place.root);
-        if self.cleared.load(Relaxed) != denied.paths_edition {
-            if self.is_covered(&denied, is_collection) {
-                return Verdict::Denied(Problem::Denied);
+        if self.cleared.load(Relaxed) != denied.edition {
+            if self.links.iter().any(|link| denied.listed.links.contains(link)) {
+                return Err(Problem::Denied);
             }
-            self.cleared.store(denied.paths_edition, Relaxed);
+            self.cleared.store(denied.edition, Relaxed);
         }
-        let may_spare = !denied.changed_folders().any(|it| leads_through(&self.place.path, it));
-        let is_spared = is_collection && may_spare;
-        // A new version leaves lines unfinished, and spared chunks in doubt. That alone holds up no transfer.
-        let was_spared = is_spared || self.began_in_collection && may_spare;
+        // A folder that has been corrected shares its other pages with the denied one.
+        let is_chosen = |chunk: &Address| match &self.links[0] {
+            Link::File(_) => self.is_bare,
+            folder => self.is_bare && folder.top().contains(chunk),
+        };
         let is_gone = |chunk: &&Address| {
-            denied.takedowns.of(chunk).is_some() || !is_spared && denied.is_covered(chunk)
-        };
-        let is_undecided = |chunk: &&Address| match was_spared {
-            true if denied.has_unplaced => denied.is_under_a_line(chunk),
-            true => !is_spared && denied.undecided.contains(chunk),
-            false => denied.is_undecided(chunk),
-        };
-        let awaits_a_line = match is_collection || self.began_in_collection {
-            true if may_spare => {
-                denied.awaits_unplaced
-                    || denied.unsighted.iter().any(|it| leads_through(&self.place.path, it))
-            }
-            true => denied.has_unwalked_folder,
-            false => denied.has_unwalked,
+            denied.takedowns.of(chunk).is_some()
+                || is_chosen(chunk) && denied.listed.has_chunk(chunk)
         };
         if let Some(chunk) = chunks.iter().find(is_gone) {
-            Verdict::Denied(Error::TakenDown(*chunk).into())
-        } else if let Err(doubt) = denied.is_sure(awaits_a_line) {
-            Verdict::Undecided(doubt)
-        } else if let Some(chunk) = chunks.iter().find(is_undecided) {
-            Verdict::Undecided(Error::Unavailable(*chunk).into())
-        } else {
-            Verdict::Served
+            return Err(Error::TakenDown(*chunk).into());
         }
+        Ok(())
     }
 
-    fn is_covered(&self, denied: &Denied, is_collection: bool) -> bool {
-        let (Location { root, path }, paths) = (&self.place, &denied.paths);
-        // The collection is served by its link too, before the lines with its name have been followed into it.
-        let mut versions =
-            self.version.iter().chain(denied.version.iter().filter(|_| is_collection));
-        let mut steps = names(path).zip(&self.links);
-        let follow = |start| steps.try_fold(start, |at, (name, link)| paths.step(&at, name, link));
-        versions.any(|(name, number)| denied.covers_name(name, Some(*number), path))
-            || paths.covers(root, path)
-            || paths.start(root).and_then(follow).is_none()
+    /// Also fails if the takedowns are not current just now.
+    fn judge_now(&self, chunks: &[Address]) -> Result<(), Problem> {
+        // First, as the takedowns are set before they count as current.
+        let is_current = self.list.can_serve();
+        self.judge(chunks).and(if is_current { Ok(()) } else { Err(Problem::CutOff) })
+    }
+
+    async fn judge_within(&self, patience: Duration, chunks: &[Address]) -> Result<(), Problem> {
+        match self.judge_now(chunks) {
+            Err(Problem::CutOff) => {
+                self.list.until_current(patience).await.ok();
+                self.judge_now(chunks)
+            }
+            verdict => verdict,
+        }
     }
 }
 
-fn names(path: &str) -> impl Iterator<Item = &str> {
-    path.split('/').filter(|name| !name.is_empty())
+/// A verdict as a reader of `chunk` says it.
+fn for_chunk(verdict: Result<(), Problem>, chunk: Address) -> Result<(), Error> {
+    verdict.map_err(|why| match why {
+        Problem::CutOff => Error::Unavailable(chunk),
+        _ => Error::TakenDown(chunk),
+    })
 }
 
 /// A request whose path is served.
@@ -161,64 +105,65 @@ pub(crate) enum ListedRow {
 }
 
 impl DenyList {
-    /// Follows `place` with `reader`, unless it is denied or stays undecided. Its root may be that of a `version`.
+    /// Follows `place` with `reader`, unless it is refused. Its root may be that of a `version`.
     pub(crate) async fn admit(
         self: &Arc<Self>,
         version: Option<&CollectionVersion>,
         place: &Location,
         reader: &Reader,
     ) -> Result<Admitted, Problem> {
-        let start = Arc::new(Way {
-            list: self.clone(),
-            version: version.map(|it| (it.name().clone(), it.number())),
-            place: place.clone(),
-            links: Vec::new(),
-            began_in_collection: self.denied().collection.as_ref() == Some(&place.root),
-            cleared: u64::MAX.into(),
-        });
-        if let Verdict::Denied(why) = start.verdict(&[]) {
-            return Err(why);
-        }
-        // It goes past undecided pages, so that what is known to be denied is refused as such.
-        let (way, pages) = (start.clone(), Arc::new(std::sync::Mutex::new(Vec::new())));
+        let (list, pages) = (self.clone(), Arc::new(std::sync::Mutex::new(Vec::new())));
         let noted = pages.clone();
-        let unless_denied = reader.clone().with_filter(move |page| {
+        let unless_withdrawn = reader.clone().with_filter(move |page| {
             noted.lock().expect("nothing panics under this lock").push(page);
-            let is_denied = matches!(way.verdict(&[page]), Verdict::Denied(_));
-            if is_denied { Err(Error::TakenDown(page)) } else { Ok(()) }
+            list.check_withdrawn(page)
         });
-        let mut links = Vec::new();
-        let outcome = follow(&unless_denied, place, &mut links).await;
+        let mut links = vec![place.root.clone()];
+        let outcome = self.follow(&unless_withdrawn, &place.path, &mut links).await;
         let mut chunks = pages.lock().expect("nothing panics under this lock").clone();
         chunks.extend(outcome.iter().flat_map(Link::top));
-        let way = Arc::new(start.with(place.path.clone(), links));
-        Verdict::within(DOUBT.0, || way.verdict(&chunks)).await.now()?;
+        let is_bare = version.is_none() && names(&place.path).next().is_none();
+        let way = Arc::new(Way { list: self.clone(), links, is_bare, cleared: u64::MAX.into() });
+        way.judge_within(DOUBT.0, &chunks).await?;
         let own = way.clone();
-        let reader = reader.clone().with_filter(move |it| own.verdict(&[it]).for_chunk(it));
+        let reader = reader.clone().with_filter(move |it| for_chunk(own.judge_now(&[it]), it));
         Ok(Admitted { link: outcome?, reader, way })
+    }
+
+    /// What `path` leads to from the last of `links`, to which it adds each step. It opens no denied folder.
+    async fn follow(
+        &self,
+        reader: &Reader,
+        path: &str,
+        links: &mut Vec<Link>,
+    ) -> Result<Link, Problem> {
+        for (name, nesting) in names(path).zip(1..) {
+            let above = &links[links.len() - 1];
+            if self.is_denied(above) {
+                return Err(Problem::Denied);
+            }
+            let link = match reader.resolve(above, name).await {
+                Err(Error::NoSuchPath(_)) => Err(Error::NoSuchPath(path.to_owned())),
+                link => link,
+            }?;
+            // As `get` does. The work for a page grows faster than its path, and never yields.
+            if let (Link::Folder(_), MAX_NESTING) = (&link, nesting) {
+                return Err(Error::Flawed(link.top()[0], Flaw::TooDeep).into());
+            }
+            links.push(link);
+        }
+        Ok(links[links.len() - 1].clone())
     }
 }
 
-/// What `place` leads to. It adds what each name leads to, to `links`.
-async fn follow(reader: &Reader, place: &Location, links: &mut Vec<Link>) -> Result<Link, Error> {
-    for (name, nesting) in names(&place.path).zip(1..) {
-        let link = match reader.resolve(links.last().unwrap_or(&place.root), name).await {
-            Err(Error::NoSuchPath(_)) => return Err(Error::NoSuchPath(place.path.clone())),
-            link => link?,
-        };
-        // As `get` does. The work for a page grows faster than its path, and never yields.
-        if let (Link::Folder(_), MAX_NESTING) = (&link, nesting) {
-            return Err(Error::Flawed(link.top()[0], Flaw::TooDeep));
-        }
-        links.push(link);
-    }
-    Ok(links.last().unwrap_or(&place.root).clone())
+fn names(path: &str) -> impl Iterator<Item = &str> {
+    path.split('/').filter(|name| !name.is_empty())
 }
 
 impl Admitted {
     /// Fails unless the path and these `chunks` under it are served.
     pub async fn check(&self, chunks: &[Address]) -> Result<(), Problem> {
-        Verdict::within(DOUBT.0, || self.way.verdict(chunks)).await.now()
+        self.way.judge_within(DOUBT.0, chunks).await
     }
 
     /// Looks for covered chunks before the headers go, as the reader could then only cut the answer short.
@@ -231,12 +176,12 @@ impl Admitted {
 
     /// Whether a transfer may fetch `chunk` now.
     pub fn may_fetch(&self, chunk: Address) -> bool {
-        matches!(self.way.verdict(&[chunk]), Verdict::Served)
+        self.way.judge_now(&[chunk]).is_ok()
     }
 
     /// Fails unless a transfer under way may send more of `chunk`.
     pub async fn until_served(&self, chunk: Address) -> Result<(), Error> {
-        Verdict::within(TRANSFER_WAITS, || self.way.verdict(&[chunk])).await.for_chunk(chunk)
+        for_chunk(self.way.judge_within(TRANSFER_WAITS, &[chunk]).await, chunk)
     }
 
     /// The entries of `folder`, which is what the path leads to, whose names come after `name`.
@@ -257,13 +202,11 @@ impl Admitted {
     }
 
     /// Whether an entry of the folder that the path leads to may be shown with more than its name. It fails if that
-    /// stays undecided.
+    /// cannot be told.
     pub async fn serves(&self, entry: &FolderEntry) -> Result<bool, Error> {
-        let links = self.way.links.iter().chain([&entry.link]).cloned().collect();
-        let way = self.way.with(join(&self.way.place.path, &entry.name), links);
-        match Verdict::within(DOUBT.0, || way.verdict(entry.link.top())).await {
-            Verdict::Denied(_) => Ok(false),
-            verdict => verdict.for_chunk(self.link.top()[0]).map(|()| true),
+        match self.check(&[]).await {
+            Err(Problem::CutOff) => Err(Error::Unavailable(self.link.top()[0])),
+            verdict => Ok(verdict.is_ok() && !self.way.list.is_gone(&entry.link)),
         }
     }
 }

@@ -42,7 +42,7 @@ pub(super) async fn get(
         let (deny, most) = (&site.shared.deny, CHUNKS_SHOWN + 1);
         let mut unconfirmed = None;
         let (place, version) = loop {
-            match deny.start(&site.shared.names, &asked).await? {
+            match site.shared.names.start(&asked).await? {
                 Start::At { place, version } => break (place, version),
                 Start::Unconfirmed(last_seen) => {
                     (unconfirmed, asked) = (Some(last_seen.root.clone()), last_seen);

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use s3s::dto::ETagCondition;
-use sectionstore_client::{Attributes, CollectionVersion, Edit, Error, Link, Name, Reader};
+use sectionstore_client::{Attributes, CollectionVersion, Edit, Error, Link, Reader};
 use sectionstore_protocol::codec;
 
 use super::dates::{Dates, next_second};
@@ -117,7 +117,7 @@ impl Change {
         &self,
         Shared { deny, .. }: &Shared,
         reader: &Reader,
-        (name, base): (&Name, Option<&CollectionVersion>),
+        base: Option<&CollectionVersion>,
     ) -> Answer<()> {
         let (path, attributes) = (&self.key.path, Attributes::of(reader, base));
         if let Basis::Upload(folder) = &self.basis {
@@ -125,12 +125,11 @@ impl Change {
             blocking(move || folder.upload()).await?;
         }
         if let Some((link, _)) = &self.object {
-            deny.check_name(name, None, path)?;
             deny.check_new(link, reader).await?;
             attributes.get(path, link).await?;
         }
         let Some(root) = base.map(CollectionVersion::link) else { return Ok(()) };
-        // A folder that changes gets a new link, which no line or notice has.
+        // A folder that changes gets a new link, which no denial or notice has.
         let folder = Location { root: root.clone(), path: self.key.parent().to_owned() };
         match deny.admit(None, &folder, reader).await {
             Ok(_) | Err(Problem::Client(Error::NoSuchPath(_))) => {}

@@ -217,8 +217,7 @@ impl Committer {
         if base.is_some_and(|base| base.attributes().is_none()) {
             self.ensure_upgraded().await?;
         }
-        let admitted =
-            jobs.iter().map(|job| job.change.admit(&self.shared, &reader, (&self.name, base)));
+        let admitted = jobs.iter().map(|job| job.change.admit(&self.shared, &reader, base));
         let admitted = stream::iter(Vec::from_iter(admitted)).buffered(ADMITTED_AT_ONCE);
         let admitted: Vec<_> = admitted.collect().await;
 

@@ -42,7 +42,7 @@ impl Store {
             request.input;
         self.spool_writer(request.credentials.as_ref(), &bucket).await?;
         let (spool, name) = (self.spool.clone(), super::name(&bucket)?);
-        self.shared.deny.check_name(&name, None, &writable(&key, true)?.path)?;
+        writable(&key, true)?;
         let algorithm =
             checksum_algorithm.as_ref().map(|it| Algorithm::named(it.as_str())).transpose()?;
         let sums_whole =

@@ -61,15 +61,8 @@ impl Store {
 }
 
 impl Snapshot<'_> {
-    /// Fails if a line of the deny list has the name and covers `path`.
-    pub fn check_name(&self, path: &str) -> Answer<()> {
-        let number = self.version.as_ref().map(CollectionVersion::number);
-        Ok(self.store.shared.deny.check_name(&self.name, number, path)?)
-    }
-
     /// Follows `path`, unless it is denied or taken down.
     pub async fn admit(&self, path: &str) -> Answer<Admitted> {
-        self.check_name(path)?;
         let version = self.version.as_ref().ok_or_else(|| Error::NoSuchPath(path.to_owned()))?;
         let place = Location { root: version.link().clone(), path: path.to_owned() };
         Ok(self.store.shared.deny.admit(Some(version), &place, &self.store.reader).await?)

@@ -107,11 +107,10 @@ impl Follower {
         let closed = feed.closed_among(folders, &link).await;
         in_background(move || {
             let view = index.view();
-            let is_gone = |top: &_| matches!(deny.check_every_path(*top), Err(Error::TakenDown(_)));
-            let back =
-                view.taken_down()?.into_iter().filter(|it| !it.link.top().iter().any(is_gone));
+            let back = view.taken_down()?.into_iter().filter(|it| !deny.is_gone(&it.link));
             let mut changes = Vec::from_iter(back.map(|item| Change::Put(item, State::Due(0))));
-            let gone = view.read_from(&chunks)?.into_iter();
+            let denied = view.read_from(&chunks)?.into_iter().filter(|it| deny.is_denied(&it.link));
+            let gone = denied.chain(view.read_from(&deny.withdrawn())?);
             changes.extend(gone.map(|item| Change::Put(item, State::TakenDown)));
             let paths = Vec::from_iter(closed.iter().map(|it| it.path.clone()));
             for item in closed {
@@ -158,7 +157,7 @@ fn after_failure(cause: &Error) -> State {
 impl Feed {
     pub fn new(reader: Reader, deny: Arc<DenyList>, budget: Arc<Budget>) -> Self {
         let (list, unfiltered) = (deny.clone(), reader.clone());
-        let reader = reader.with_filter(move |chunk| list.check_every_path(chunk));
+        let reader = reader.with_filter(move |chunk| list.check_withdrawn(chunk));
         Self {
             reader,
             unfiltered,
@@ -190,7 +189,7 @@ impl Feed {
             changes.extend(new.map(|link| new_item(path, link)));
         };
         let deny = self.deny.clone();
-        // It must not wait for the deny list's search of the collection. What it passes over is listed anew.
+        // It opens no page of a denied folder. What it passes over is listed anew.
         let reader = self.unfiltered.clone().with_filter(move |chunk| deny.check(chunk));
         let changes = match reader.diff_as_stored(old, new, MOST_DIFFERENCES, &found).await {
             Ok(()) => changes.into_inner().expect("nothing panics under this lock"),
@@ -230,9 +229,7 @@ impl Feed {
         let look = |path: String| async move {
             let Ok(Some(Link::Folder(folder))) = tree.get(&path).await else { return None };
             let (link, after) = (Link::Folder(folder), String::new());
-            let is_gone =
-                |top: &_| matches!(self.deny.check_every_path(*top), Err(Error::TakenDown(_)));
-            link.top().iter().any(is_gone).then_some(Item { path, link, after })
+            self.deny.is_gone(&link).then_some(Item { path, link, after })
         };
         let looks = stream::iter(folders).map(look).buffer_unordered(READS_AT_ONCE);
         looks.collect::<Vec<_>>().await.into_iter().flatten().collect()
@@ -252,6 +249,7 @@ impl Feed {
         let read = async |item: Item| {
             self.give_way().await;
             match item.link.clone() {
+                link if self.deny.is_denied(&link) => vec![Change::Put(item, State::TakenDown)],
                 Link::Folder(folder) => self.list(item, folder).await,
                 Link::File(file) => {
                     let state = self.text(&item.path, &file).await;

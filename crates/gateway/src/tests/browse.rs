@@ -12,7 +12,6 @@ const BROWSER: [(&str, &str); 1] = [("accept", "text/html,application/xml;q=0.9,
 /// A gateway whose collection has these files. Each holds the words "text of" and its path.
 struct Archive {
     site: Site,
-    dir: tempfile::TempDir,
     top: String,
 }
 
@@ -32,18 +31,11 @@ impl Archive {
             fs::write(file, format!("text of {}", path.as_ref())).unwrap();
         }
         let root = memory.publisher().put(&dir.path().join("box"), |_| {}).await.unwrap();
-        let (list, top) = (dir.path().join("denied"), format!("/a/{root}/"));
-        fs::write(&list, "").unwrap();
-        let deny = Arc::new(DenyList::open(list, Some(root.clone())).unwrap());
+        let top = format!("/a/{root}/");
         let (collection, title) = (Some(Root::Link(root)), "Town & <Country>".to_owned());
-        let config =
-            Config { deny: deny.clone(), collection, title, cache_mib, ..Config::default() };
+        let config = Config { collection, title, cache_mib, ..Config::default() };
         let site = Site::with(config, memory.clone()).await;
-        let names = site.shared.names.clone();
-        tokio::spawn(
-            async move { deny.keep_current(memory.reader(), &names, &Metrics::new()).await },
-        );
-        Self { site, dir, top }
+        Self { site, top }
     }
 
     async fn open(&self, path: &str) -> Response {
@@ -68,9 +60,9 @@ impl Archive {
     }
 
     async fn deny(&self, paths: &[&str]) {
-        let lines = Vec::from_iter(paths.iter().map(|path| format!("{}{path}\n", self.top)));
-        fs::write(self.dir.path().join("denied"), lines.concat()).unwrap();
-        tokio::time::sleep(Duration::from_secs(10)).await;
+        self.site
+            .deny(&Vec::from_iter(paths.iter().map(|path| format!("{}{path}", self.top))))
+            .await;
     }
 
     async fn link(&self, path: &str) -> Link {

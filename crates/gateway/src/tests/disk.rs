@@ -206,26 +206,14 @@ async fn a_second_gateway_leaves_the_folder_alone_until_the_first_has_ended() {
 async fn a_denied_record_is_not_served_from_it_and_is_deleted() {
     let bytes = random(2 * CHUNK);
     let (dir, memory, path) = cached(&bytes).await;
-    let list = dir.path().join("denied");
-    fs::write(&list, &path).unwrap();
-    let deny = Arc::new(DenyList::open(list, None).unwrap());
-    let site = start(Config { deny: deny.clone(), ..config(dir.path()) }, &memory).await;
+    let site = start(config(dir.path()), &memory).await;
+    site.deny(&[&path]).await;
     assert_eq!(site.get(&path, &[]).await.status(), 451);
     let part = site.save(&bytes[..CHUNK]).await;
-    let checks = async {
-        until(|| {
-            matches!(deny.check(Address::of_chunk(&bytes[..CHUNK])), Err(Error::TakenDown(_)))
-        })
-        .await;
-        assert_eq!(files(dir.path(), "chunks").len(), 2);
-        assert_eq!(site.get(&part, &[]).await.status(), 451);
-        let _tending = site.tend_cache();
-        until(|| files(dir.path(), "chunks").is_empty()).await;
-    };
-    tokio::select! {
-        _ = deny.keep_current(memory.reader(), &site.shared.names, &site.shared.metrics) => {}
-        () = checks => {}
-    }
+    assert_eq!(files(dir.path(), "chunks").len(), 2);
+    assert_eq!(site.get(&part, &[]).await.status(), 451);
+    let _tending = site.tend_cache();
+    until(|| files(dir.path(), "chunks").is_empty()).await;
 }
 
 #[tokio::test]

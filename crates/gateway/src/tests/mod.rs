@@ -3,10 +3,10 @@
 mod browse;
 mod capacity;
 mod deny;
+mod deny_file;
 mod disk;
 mod forms;
 mod kept;
-mod likeness;
 mod mirrors;
 mod names;
 mod pages;
@@ -85,15 +85,6 @@ impl Site {
     fn tend_cache(&self) -> AbortOnDropHandle<Infallible> {
         let shared = self.shared.clone();
         AbortOnDropHandle::new(tokio::spawn(async move { shared.tend_cache().await }))
-    }
-
-    /// Follows the deny list's file, until this is dropped.
-    fn follow_deny_list(&self) -> AbortOnDropHandle<Infallible> {
-        let (Shared { deny, names, metrics, .. }, reader) =
-            (self.shared.clone(), self.memory.reader());
-        AbortOnDropHandle::new(tokio::spawn(async move {
-            deny.keep_current(reader, &names, &metrics).await
-        }))
     }
 
     /// Makes `link` the next version of `name`, which is current for five seconds.

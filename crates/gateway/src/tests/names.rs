@@ -170,13 +170,9 @@ async fn after_a_re_founding_a_number_leads_to_the_version_that_the_history_has(
 }
 
 #[tokio::test]
-async fn a_skipped_number_is_not_found_although_it_was_cached_and_a_deny_line_holds_across_the_skip()
- {
-    let dir = tempfile::tempdir().unwrap();
-    let list = dir.path().join("denied");
-    fs::write(&list, "maps/secret\n").unwrap();
-    let deny = Arc::new(DenyList::open(list, None).unwrap());
-    let site = Site::with(Config { deny, ..Config::default() }, Memory::new(CHUNK)).await;
+async fn a_skipped_number_is_not_found_although_it_was_cached_and_a_denial_reaches_across_the_skip()
+{
+    let site = Site::with(Config::default(), Memory::new(CHUNK)).await;
     let first = site.publish("maps", &folder(&site, &[("a", "one"), ("secret", "old")]).await);
     for text in ["undone", "undone too"] {
         site.publish("maps", &folder(&site, &[("a", text)]).await);
@@ -187,8 +183,8 @@ async fn a_skipped_number_is_not_found_although_it_was_cached_and_a_deny_line_ho
     let stride = sectionstore_protocol::names::STRIDE;
     site.decide(site.memory.save_version_above("maps", stride, Some(&first), &new));
 
-    let _following = site.follow_deny_list();
-    deny::until(&site, &site.save(b"old").await, 451).await;
+    site.deny(&["maps/secret"]).await;
+    assert_eq!(site.get(&site.save(b"old").await, &[]).await.status(), 451);
     assert_eq!(text(site.get("/c/maps@1/a", &[]).await).await, "one");
     assert_eq!(text(site.get("/c/maps@1073741825/a", &[]).await).await, "new");
     assert_eq!(statuses(&site, ["/c/maps@2/a", "/c/maps@1073741824/a"]).await, [404; 2]);
@@ -203,41 +199,6 @@ async fn a_version_from_a_false_map_goes_when_the_client_drops_that_map() {
     sleep(Duration::from_secs(1)).await;
     site.publish("maps", &folder(&site, &[("a", "true")]).await);
     assert_eq!(text(site.get("/c/maps/a", &[]).await).await, "true");
-}
-
-#[tokio::test]
-async fn a_line_with_a_name_holds_in_every_version_and_spares_what_the_newest_has_elsewhere() {
-    let dir = tempfile::tempdir().unwrap();
-    let (list, collection) = (dir.path().join("denied"), Some("maps".parse().unwrap()));
-    fs::write(&list, "https://archive.example/c/maps/secret?view\nmaps@1/draft\n").unwrap();
-    let deny = Arc::new(DenyList::open(list.clone(), None).unwrap());
-    let site =
-        Site::with(Config { deny, collection, ..Config::default() }, Memory::new(CHUNK)).await;
-    let first = folder(&site, &[("secret", "old"), ("draft", "rough"), ("secrets", "open")]).await;
-    site.publish("maps", &first);
-    site.publish("maps", &folder(&site, &[("secret", "new"), ("draft", "rough")]).await);
-    let early = ["/c/maps/secret", "/c/maps@1/secret", "/c/maps@1/draft", "/c/maps/draft"];
-    assert_eq!(statuses(&site, early).await, [451; 4], "before any line has been followed");
-
-    let _following = site.follow_deny_list();
-    let [old, new, rough] =
-        [site.save(b"old").await, site.save(b"new").await, site.save(b"rough").await];
-    for way in [&old, &new, &rough, &format!("/a/{first}/secret"), "/c/maps/draft"] {
-        deny::until(&site, way, 451).await;
-    }
-    deny::until(&site, "/c/maps@1/secrets", 200).await;
-
-    // The draft's path now leads to another file, and another path to the bytes that were secret.
-    let third = folder(&site, &[("secret", "newer"), ("draft", "fair"), ("open", "old")]).await;
-    site.publish("maps", &third);
-    assert_eq!(statuses(&site, ["/c/maps/secret", "/c/maps/open"]).await, [451, 200]);
-    deny::until(&site, "/c/maps/draft", 200).await;
-    deny::until(&site, &site.save(b"newer").await, 451).await;
-    deny::until(&site, &old, 200).await;
-    assert_eq!(statuses(&site, ["/c/maps@1/secret", "/c/maps@2/draft"]).await, [451, 451]);
-
-    fs::write(&list, "").unwrap();
-    deny::until(&site, "/c/maps@2/secret", 200).await;
 }
 
 #[tokio::test(start_paused = true)]

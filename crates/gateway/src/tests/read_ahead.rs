@@ -170,10 +170,8 @@ async fn it_waits_for_real_reads() {
 
 #[tokio::test(start_paused = true)]
 async fn nothing_is_read_ahead_without_a_cache_or_for_a_head_or_if_it_is_denied() {
-    let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(MIB));
-    let (book, list) = (book(&memory, "p", 2, MIB), dir.path().join("denied"));
-    fs::write(&list, format!("{book}/p-2.jp2")).unwrap();
-    let deny = Arc::new(DenyList::open(list, None).unwrap());
+    let memory = Memory::new(MIB);
+    let book = book(&memory, "p", 2, MIB);
     for (method, config) in [
         (
             "GET",
@@ -184,10 +182,13 @@ async fn nothing_is_read_ahead_without_a_cache_or_for_a_head_or_if_it_is_denied(
             },
         ),
         ("HEAD", Config::default()),
-        ("GET", Config { deny, ..Config::default() }),
+        ("GET", Config::default()),
     ] {
+        let is_denied = method == "GET" && config.cache_mib > 0;
         let site = Site::with(config, memory.clone()).await;
-        let _following = site.follow_deny_list();
+        if is_denied {
+            site.deny(&[format!("{book}/p-2.jp2")]).await;
+        }
         sleep(LOOK).await;
         memory.state().reads = 0;
         let _tending = site.tend_cache();

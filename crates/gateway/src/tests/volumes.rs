@@ -79,11 +79,9 @@ async fn a_crowd_of_unread_zips_leaves_memory_for_a_fast_reader() {
 
 #[tokio::test]
 async fn what_is_withdrawn_or_denied_is_in_no_zip_manifest_or_hit() {
-    let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
-    fs::write(dir.path().join("denied"), "rolls/page 2.png\nrolls/box\n").unwrap();
-    let deny = DenyList::open(dir.path().join("denied"), None).unwrap().into();
+    let memory = Memory::new(CHUNK);
     let collection = Some("rolls".parse().unwrap());
-    let site = Site::with(Config { deny, collection, ..Config::default() }, memory).await;
+    let site = Site::with(Config { collection, ..Config::default() }, memory).await;
     let files = [
         ("box/page 4.png", png(4, 4)),
         ("page 1.png", png(1, 1)),
@@ -91,6 +89,7 @@ async fn what_is_withdrawn_or_denied_is_in_no_zip_manifest_or_hit() {
         ("page 3.png", png(3, 3)),
     ];
     let top = site.rolls(&site.folder(&files).await);
+    site.deny(&["rolls/page 2.png", "rolls/box"]).await;
     site.withdraw([Address::of_chunk(&png(3, 3))]);
     let note =
         "These have been taken down, and are not in this ZIP:\n\nbox/\npage 2.png\npage 3.png\n";

@@ -86,7 +86,7 @@ impl PageRequest<'_> {
     async fn link_in(&self, version: &CollectionVersion) -> Result<(Link, Location), Problem> {
         let (shared, reader) = (&self.content.shared, &self.content.reader);
         let asked = Reference::new(version.root(), &self.place.path);
-        match shared.deny.start(&shared.names, &asked).await? {
+        match shared.names.start(&asked).await? {
             Start::At { place, .. } => {
                 Ok((shared.deny.admit(Some(version), &place, reader).await?.link, place))
             }

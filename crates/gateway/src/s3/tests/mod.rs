@@ -7,17 +7,16 @@ use std::time::{Duration, SystemTime};
 
 use axum::http::HeaderMap;
 use s3s::dto::{ETagCondition, Timestamp};
+use sectionstore_client::Link;
 use sectionstore_client::testing::Memory;
-use sectionstore_client::{FolderEntry, Link};
 use sectionstore_protocol::Params;
 use sectionstore_protocol::testing::Cast;
-use tokio::time::Instant;
 
 use super::change::{Basis, Change, Draft};
 use super::object::{Headers, Key, Record, timestamp};
 use super::read::Conditions;
 use super::*;
-use crate::deny::DenyList;
+use crate::{Denial, Denials};
 
 fn record() -> Record {
     Record::new("etag".into(), Headers::new(), None)
@@ -49,43 +48,24 @@ fn an_object_is_unchanged_since_the_whole_second_in_its_header() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn denied_bytes_get_no_new_key_before_their_line_has_been_followed() {
-    only_other_bytes_are_taken_under("box/denied\n").await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_line_whose_record_is_lost_does_not_stop_the_collections_writes() {
-    let elsewhere = Memory::new(1024);
-    let link = elsewhere.publisher().put_stream(&b"lost"[..]).await.unwrap();
-    let lost = elsewhere.save_folder([FolderEntry { name: "a".into(), link }]);
-    for line in [format!("{lost}"), format!("{lost}/a"), "box/mistyped".into()] {
-        only_other_bytes_are_taken_under(&format!("box/denied\n{line}\n")).await;
-    }
-}
-
-async fn only_other_bytes_are_taken_under(list: &str) {
-    let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(1024));
-    let save = async |bytes: &[u8]| memory.publisher().put_stream(bytes).await.unwrap();
-    let (secret, other, reader) = (save(b"secret").await, save(b"other").await, memory.reader());
-    std::fs::write(dir.path().join("list"), list).unwrap();
-    let deny = DenyList::open(dir.path().join("list"), None).unwrap().into();
-    let config = Config { deny, collection: Some("box".parse().unwrap()), ..Config::default() };
+#[tokio::test]
+async fn denied_bytes_get_no_new_key_but_a_correction_that_shares_a_chunk_does() {
+    let memory = Memory::new(1024);
+    let save = async |last| {
+        memory.publisher().put_stream(&[[1; 1024], [last; 1024]].concat()[..]).await.unwrap()
+    };
+    let (scan, corrected, reader) = (save(2).await, save(3).await, memory.reader());
     let client = Client::connect(&Cast::new(Params::default()).ticket(), None).await.unwrap();
-    let shared = Shared::new(memory.clone(), client, &config);
-    let root = memory.save_folder([FolderEntry { name: "denied".into(), link: secret.clone() }]);
-    let version = memory.save_version("box", None, &root);
-    shared.names.note(version.clone(), 1, Instant::now());
-
+    let (shared, mut list) =
+        (Shared::new(memory.clone(), client, &Config::default()), Denials::default());
+    let chunks = reader.chunks(&scan).await.unwrap();
+    list.add(Denial { targets: [scan.clone()].into(), chunks, ..Denial::default() });
+    shared.deny.set(&list);
     let status = async |link| {
-        let base = (version.name(), Some(&version));
-        let answer = put("new", link, record()).admit(&shared, &reader, base).await;
+        let answer = put("new", link, record()).admit(&shared, &reader, None).await;
         answer.map_or_else(|refusal| refusal.status.unwrap().as_u16(), |()| 200)
     };
-    assert_eq!(status(&secret).await, 503);
-    let follow = shared.deny.keep_current(reader.clone(), &shared.names, &shared.metrics);
-    tokio::time::timeout(Duration::from_secs(3), follow).await.unwrap_err();
-    assert_eq!([status(&secret).await, status(&other).await], [451, 200]);
+    assert_eq!([status(&scan).await, status(&corrected).await], [451, 200]);
 }
 
 #[tokio::test]
@@ -135,33 +115,4 @@ fn no_flipped_bit_in_a_parts_note_goes_unseen_and_one_of_0_4_0_is_still_read() {
     let value = sectionstore_protocol::codec::encode(&part);
     let earlier = [&value[..], &(value.len() as u32).to_le_bytes()].concat();
     assert_eq!([read(&sound), read(&earlier)], [Some(true); 2]);
-}
-
-/// Its key would spare that chunk, so whoever may write could bring most of a denied file back.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the correction is refused")]
-async fn a_correction_is_taken_although_it_shares_a_chunk_with_the_denied_file() {
-    let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(1024));
-    let save = async |last| {
-        memory.publisher().put_stream(&[[1; 1024], [last; 1024]].concat()[..]).await.unwrap()
-    };
-    let (scan, corrected, reader) = (save(2).await, save(3).await, memory.reader());
-    std::fs::write(dir.path().join("list"), "box@1/scan").unwrap();
-    let deny = DenyList::open(dir.path().join("list"), None).unwrap().into();
-    let config = Config { deny, collection: Some("box".parse().unwrap()), ..Config::default() };
-    let client = Client::connect(&Cast::new(Params::default()).ticket(), None).await.unwrap();
-    let shared = Shared::new(memory.clone(), client, &config);
-    let root = memory.save_folder([FolderEntry { name: "scan".into(), link: scan }]);
-    let version = memory.save_version("box", None, &root);
-    shared.names.note(version.clone(), 1, Instant::now());
-    let follow = shared.deny.keep_current(reader.clone(), &shared.names, &shared.metrics);
-    tokio::time::timeout(Duration::from_secs(3), follow).await.unwrap_err();
-    let change = put("scan", &corrected, record());
-    let answer = change.admit(&shared, &reader, (version.name(), Some(&version))).await;
-    let status = answer.err().and_then(|refusal| refusal.status);
-    assert_ne!(
-        status,
-        Some(StatusCode::UNAVAILABLE_FOR_LEGAL_REASONS),
-        "the correction is refused"
-    );
 }

@@ -1,0 +1,304 @@
+//! Turns a record that an operator names into the links and chunks of a [`Denial`], once.
+//!
+//! The record's *targets* are what its path leads to: in every version so far, if it has a name without a number. They
+//! are denied wherever they lie. So is all within them, except what a collection reaches without passing through any
+//! denial's target. That is *spared*, so that denying one bag leaves `bagit.txt` in the others.
+//!
+//! The record's own path in its name's newest version spares no file, or adding a file to a denied folder would bring
+//! the others back. A link has no such path, and only a person can tell whether its folder is a stranger's copy or an
+//! earlier state of the collection's own. So that is asked.
+//!
+//! What cannot be read spares nothing, and makes the denial incomplete.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use futures_util::{StreamExt, stream};
+use sectionstore_client::{Error, Link, Reader, Reference, Root, Visitor};
+use sectionstore_protocol::Address;
+use sectionstore_protocol::names::Head;
+use sectionstore_protocol::notice::{Takedown, Takedowns};
+
+use super::file::{Denial, Denials};
+use super::unless_withdrawn;
+
+/// Each takes a few reads in a row, and a busy name gains 3,600 an hour.
+const VERSIONS_AT_ONCE: usize = 32;
+/// The links and chunks of one denial. So many nearly fill a list's file.
+const MOST_ITEMS: usize = 2_000_000;
+
+/// A record on its way to a denial.
+pub struct Finding {
+    /// As the operator gave it.
+    pub record: Reference,
+    /// It has no targets if the record leads nowhere.
+    pub denial: Denial,
+    /// Why the denial may cover too little or too much, each as a part of a sentence.
+    pub problems: Vec<String>,
+    /// A path to each file that is spared, sorted.
+    pub spared: Vec<String>,
+    /// The paths at which the collections have a target, sorted.
+    pub places: Vec<String>,
+    /// Whether it is a link's folder which no collection has, although one has some of its files. Those are spared.
+    pub is_in_doubt: bool,
+    /// What its path leads to in the newest version.
+    later_states: Vec<(String, Link)>,
+}
+
+/// What spares the files and chunks that it reaches.
+#[derive(Default)]
+pub struct Sparing {
+    /// Each with the name by which it is shown, and its link or why that cannot be read.
+    pub collections: Vec<(String, Result<Link, Error>)>,
+    /// Whether `LINK` spares for a record `LINK/path`.
+    pub has_own_links: bool,
+}
+
+/// Reads the network for denials.
+pub struct Resolver {
+    reader: Reader,
+    takedowns: Takedowns,
+}
+
+impl Resolver {
+    /// The `takedowns` tell what is withdrawn from what is lost.
+    pub fn new(reader: &Reader, takedowns: Takedowns) -> Self {
+        Self { reader: unless_withdrawn(reader, takedowns.clone()), takedowns }
+    }
+
+    /// Finds the targets of `record`, which takes only a few reads. If it has a name, that is at `head`.
+    pub async fn find(&self, record: Reference, head: Option<Head>) -> Finding {
+        let mut finding = Finding {
+            denial: Denial { record: record.to_string(), ..Denial::default() },
+            record,
+            problems: Vec::new(),
+            spared: Vec::new(),
+            places: Vec::new(),
+            is_in_doubt: false,
+            later_states: Vec::new(),
+        };
+        if let Err(cause) = self.find_targets(&mut finding, head).await {
+            finding.problems.push(cause.to_string());
+        }
+        let is_found = !finding.denial.targets.is_empty();
+        finding.denial.targets.retain(|link| !is_empty(link));
+        if finding.denial.targets.is_empty() && finding.problems.is_empty() {
+            finding.problems.push(match is_found {
+                true => "it is empty, and all that are have one link: remove it with `rm`".into(),
+                false => Error::NoSuchPath(finding.record.path.clone()).to_string(),
+            });
+        }
+        finding
+    }
+
+    async fn find_targets(&self, finding: &mut Finding, head: Option<Head>) -> Result<(), Error> {
+        let (reader, Reference { root, path }) = (&self.reader, &finding.record);
+        let starts = match (root, head) {
+            (Root::Link(link), _) => vec![(root.clone(), Ok(link.clone()))],
+            (Root::Name(name, _), None) => return Err(Error::NoSuchName(name.clone())),
+            (Root::Name(name, None), Some(head)) => {
+                let links = reader.links_of_versions(&head).await?.into_iter();
+                links.map(|(number, link)| (Root::Name(name.clone(), Some(number)), link)).collect()
+            }
+            (Root::Name(name, Some(number)), Some(head)) => {
+                let newest = reader.version(head.record).await?;
+                if !path.is_empty() {
+                    // If this cannot be read, neither can the search for what is spared.
+                    let twins = reader.resolve_twins(newest.link(), path).await.into_iter();
+                    let found =
+                        twins.filter_map(|(at, it)| Some((format!("{name}/{at}"), it.ok()?)));
+                    finding.later_states.extend(found);
+                }
+                let version = reader.version_before(&newest, *number).await?;
+                vec![(root.clone(), Ok(version.link().clone()))]
+            }
+        };
+        let follow = |(start, link): (Root, Result<Link, Error>)| async move {
+            match link {
+                Ok(link) => (start, reader.resolve_twins(&link, path).await),
+                Err(cause) => (start, vec![(String::new(), Err(cause))]),
+            }
+        };
+        let mut found = stream::iter(starts).map(follow).buffered(VERSIONS_AT_ONCE);
+        while let Some((start, twins)) = found.next().await {
+            for (_, target) in twins {
+                match target {
+                    Ok(link) => _ = finding.denial.targets.insert(link),
+                    Err(cause) => finding.problems.extend(self.problem(&start.to_string(), &cause)),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// None for what nobody will ever read.
+    fn problem(&self, path: &str, cause: &Error) -> Option<String> {
+        match cause {
+            Error::Flawed(..) => None,
+            Error::TakenDown(it) if self.takedowns.of(it) == Some(Takedown::Purged) => None,
+            Error::TakenDown(_) => Some(format!("{path:?} cannot be read while it is withdrawn")),
+            _ => Some(format!("{path:?} cannot be read ({cause})")),
+        }
+    }
+
+    /// Finds what lies within the targets, and searches the collections once for what they spare of all `findings`.
+    /// The targets in `list` spare nothing either.
+    pub async fn finish(&self, findings: &mut [Finding], list: &Denials, sparing: &Sparing) {
+        for finding in &mut *findings {
+            let name = finding.record.to_string();
+            let tops = finding.denial.targets.iter().map(|link| (name.clone(), link.clone()));
+            let tops = Vec::from_iter(tops);
+            self.reader.visit(&tops, &mut Within { resolver: self, finding }).await;
+        }
+        let denials = findings.iter().map(|it| &it.denial);
+        let targets = denials.clone().chain(list.all()).flat_map(|it| &it.targets);
+        let later_states = Vec::from_iter(findings.iter().flat_map(|it| it.later_states.clone()));
+        let sought = Sought {
+            targets: targets.cloned().collect(),
+            later_states: later_states.iter().map(|(_, link)| link.clone()).collect(),
+            links: denials.clone().flat_map(|it| it.links.iter().cloned()).collect(),
+            chunks: denials.flat_map(|it| it.chunks.iter().copied()).collect(),
+        };
+        let mut reached = Reached::new(&sought);
+        for (name, link) in sparing.collections.iter().filter(|_| !sought.chunks.is_empty()) {
+            match link {
+                Ok(link) => self.reader.visit(&[(name.clone(), link.clone())], &mut reached).await,
+                Err(cause) => reached.unread(name, cause.clone()),
+            }
+        }
+        // A correction that is served keeps the chunks that it shares, so that its own link is served too.
+        reached.is_in_later_states = true;
+        if !sparing.collections.is_empty() {
+            self.reader.visit(&later_states, &mut reached).await;
+        }
+        for finding in findings.iter_mut().filter(|it| !it.denial.targets.is_empty()) {
+            reached.spare(finding);
+            if let Root::Link(root) = finding.record.root.clone() {
+                finding.is_in_doubt = finding.places.is_empty() && !finding.spared.is_empty();
+                let is_searched =
+                    sparing.collections.iter().any(|it| it.1.as_ref().ok() == Some(&root));
+                if sparing.has_own_links && !is_searched && !finding.record.path.is_empty() {
+                    let mut own = Reached::new(&sought);
+                    self.reader.visit(&[(root.to_string(), root)], &mut own).await;
+                    own.spare(finding);
+                }
+            }
+            finding.denial.is_complete = finding.problems.is_empty();
+        }
+    }
+}
+
+/// All empty files have one link, as do all empty folders.
+fn is_empty(link: &Link) -> bool {
+    link.bytes() == 0 && link.entries() == 0
+}
+
+/// Collects what lies within a finding's targets.
+struct Within<'a> {
+    resolver: &'a Resolver,
+    finding: &'a mut Finding,
+}
+
+impl Within<'_> {
+    fn has_room(&mut self) -> bool {
+        let Finding { denial, problems, .. } = self.finding;
+        let has_room = denial.links.len() + denial.chunks.len() < MOST_ITEMS;
+        const TOO_LARGE: &str = "it has too many files and chunks: have the steward withdraw it";
+        if !has_room && !problems.iter().any(|it| it == TOO_LARGE) {
+            problems.push(TOO_LARGE.into());
+        }
+        has_room
+    }
+}
+
+impl Visitor for Within<'_> {
+    fn enters(&mut self, _: &str, link: &Link) -> bool {
+        let enters = !is_empty(link) && self.has_room();
+        if enters && !self.finding.denial.targets.contains(link) {
+            self.finding.denial.links.insert(link.clone());
+        }
+        enters
+    }
+
+    fn chunk(&mut self, chunk: Address) {
+        if self.has_room() {
+            self.finding.denial.chunks.insert(chunk);
+        }
+    }
+
+    fn unread(&mut self, path: &str, cause: Error) {
+        self.finding.problems.extend(self.resolver.problem(path, &cause));
+    }
+}
+
+/// What a search of the collections looks for, and where it must not go.
+struct Sought {
+    targets: HashSet<Link>,
+    later_states: HashSet<Link>,
+    links: HashSet<Link>,
+    chunks: HashSet<Address>,
+}
+
+/// What such a search has found of that.
+struct Reached<'a> {
+    sought: &'a Sought,
+    /// There, only what is not denied anyway spares its chunks.
+    is_in_later_states: bool,
+    places: HashMap<Link, BTreeSet<String>>,
+    /// Each with its first path.
+    links: HashMap<Link, String>,
+    chunks: HashSet<Address>,
+    unread: Option<String>,
+}
+
+impl<'a> Reached<'a> {
+    fn new(sought: &'a Sought) -> Self {
+        let (places, links, chunks) = Default::default();
+        Self { sought, is_in_later_states: false, places, links, chunks, unread: None }
+    }
+
+    fn spare(&self, finding: &mut Finding) {
+        let Finding { denial, spared, places, problems, .. } = finding;
+        let links = denial.links.extract_if(|link| self.links.contains_key(link));
+        let files = links.filter(|link| matches!(link, Link::File(_)));
+        spared.extend(files.map(|file| self.links[&file].clone()));
+        spared.sort_unstable();
+        denial.chunks.retain(|chunk| !self.chunks.contains(chunk));
+        places
+            .extend(denial.targets.iter().filter_map(|it| self.places.get(it)).flatten().cloned());
+        places.sort_unstable();
+        problems.extend(self.unread.clone());
+    }
+}
+
+impl Visitor for Reached<'_> {
+    fn enters(&mut self, path: &str, link: &Link) -> bool {
+        let Sought { targets, later_states, links, .. } = self.sought;
+        if targets.contains(link) {
+            self.places.entry(link.clone()).or_default().insert(path.into());
+            return false;
+        } else if self.is_in_later_states {
+            return !links.contains(link);
+        } else if later_states.contains(link) {
+            return false;
+        } else if links.contains(link) {
+            let first = self.links.entry(link.clone()).or_insert_with(|| path.into());
+            if path < first.as_str() {
+                *first = path.into();
+            }
+        }
+        true
+    }
+
+    fn chunk(&mut self, chunk: Address) {
+        self.chunks.extend(self.sought.chunks.get(&chunk));
+    }
+
+    fn unread(&mut self, path: &str, cause: Error) {
+        // No reader gets into those either.
+        if !matches!(cause, Error::Flawed(..) | Error::TakenDown(_)) {
+            self.unread.get_or_insert_with(|| {
+                format!("{path:?} cannot be read ({cause}), so nothing that it shares is spared")
+            });
+        }
+    }
+}

@@ -1,0 +1,32 @@
+# A denial is resolved once
+
+`deny add` turns a record into links and chunks, and writes them to a file with a hash. The gateway only loads that file. Links count everywhere, and chunks only at a bare link.
+
+## The problem
+
+Each gateway read free text, guessed what faulty lines meant, and followed each line through a history that can be lost or withdrawn. That took 2,430 lines, and six open bugs came from it.
+Each fix had added a guess: the parts of a line, where a folder had been, and which folder looked like it.
+
+## The options
+
+| option | why not |
+|---|---|
+| Store paths too, and judge chunks everywhere outside `--collection` | A redacted scan shares chunks with the denied one, so its citation by `NAME@N` gave 451. A path needs a rule for renames, which is the old guess. |
+| Links alone | Anyone can write a link to one chunk, and so read a denied file in pieces. |
+| The steward's `cover::compute` | It gives chunks, and covers paths. A denial needs the links within a folder. With no paths, sparing is a plain walk that does not enter the targets. |
+| **Links everywhere, chunks at a bare link** | Chosen. |
+
+## Decisions within it
+
+- **`NAME/path` means every version so far.** With only the newest, last week's number would get round it.
+- **The targets are written before the search.** The search reads every collection, and a complaint should not wait for it.
+- **A link's folder that no collection has is put to the operator.** A stranger's copy and an earlier state look the same. Sparing by default leaks, and denying by default lets a stranger take the collection down.
+- **An empty file starts a gateway, unless that has seen a list there.** The guide has always said `touch denied`, but a copy onto a full disk also leaves an empty file. A witness beside the map tells them apart.
+- **A complete denial never changes.** A repeat makes a new one, so that nothing is lifted but by `remove`. Only an incomplete one is replaced, as it has failed to spare.
+- **Only the targets of earlier denials stop the search.** The first draft stopped at every denied link. A `bagit.txt` that an outage had failed to spare could then never be spared again.
+- **`import` reads what the old gateway kept.** Lines alone would miss those that stayed in force after a slip, and the chunks of a folder that has been withdrawn since.
+
+## What it costs
+
+New bytes at a denied path are served. A folder that is denied while it is withdrawn has its files served by their own links after an undo, until the command is repeated; the command fails and says so.
+The old gateway closed all other records in that case, which was the bug "unread lines".
