@@ -30,6 +30,10 @@ use crate::socket::{ReaderSocket, STALL};
 
 /// A further one takes the place of one from a source that has more, or else is closed.
 const MAX_CONNECTIONS: usize = if cfg!(test) { 64 } else { 8192 };
+/// The open files that are kept for the caches, the indexes, the saved map and the sockets to nodes.
+const OWN_FILES: u64 = 512;
+/// A connection's socket, and the temporary file of a ZIP or of an S3 upload.
+const FILES_PER_CONNECTION: u64 = 2;
 /// Bounds a request's head, and what a connection holds beside its leased buffers.
 const CONNECTION_BYTES: usize = 64 * 1024;
 /// S3's 8 KiB of metadata may be nearly so many.
@@ -46,6 +50,7 @@ pub(crate) const STOP_WITHIN: Duration = Duration::from_secs(75);
 /// carry any reader.
 #[derive(Default)]
 struct OpenConnections {
+    most: usize,
     by_source: BTreeMap<Option<Source>, BTreeMap<u64, AbortHandle>>,
     places: HashMap<Id, (Option<Source>, u64)>,
     accepted: u64,
@@ -71,7 +76,7 @@ impl OpenConnections {
     /// Whether `source` may have one more. The greediest source may lose its oldest for that.
     /// A trusted proxy loses none: its readers would all suffer for a stranger who goes round it.
     fn make_way(&mut self, source: Option<Source>) -> bool {
-        if self.places.len() < MAX_CONNECTIONS {
+        if self.places.len() < self.most {
             return true;
         }
         let own = self.by_source.get(&source).map_or(0, BTreeMap::len);
@@ -84,6 +89,22 @@ impl OpenConnections {
             .map(|task| task.abort())
             .is_some()
     }
+}
+
+/// No more than the process has files for. If those ran out first, nobody would make way for a new reader.
+fn most_connections() -> usize {
+    #[cfg(unix)]
+    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+    #[cfg(windows)]
+    let files = None::<u64>;
+    let needed = OWN_FILES + FILES_PER_CONNECTION * MAX_CONNECTIONS as u64;
+    let Some(files) = files.filter(|files| *files < needed) else { return MAX_CONNECTIONS };
+    let most = (files - OWN_FILES.min(files / 2)) / FILES_PER_CONNECTION;
+    warn!(
+        "the limit of {files} open files allows only {most} connections: raise it to {needed}, as \
+         with `ulimit -Hn` or LimitNOFILE="
+    );
+    MAX_CONNECTIONS.min(most as usize)
 }
 
 /// What all connections have in common.
@@ -104,8 +125,10 @@ pub(crate) async fn accept(
 ) {
     let server = Arc::new(Server { router, budget, proxies, processor: Processor::new() });
     let (mut stop, stopping) = (pin!(stop), CancellationToken::new());
-    let (mut connections, mut open) =
-        (JoinSet::<io::Result<()>>::new(), OpenConnections::default());
+    let (mut connections, mut open) = (
+        JoinSet::<io::Result<()>>::new(),
+        OpenConnections { most: most_connections(), ..Default::default() },
+    );
     loop {
         tokio::select! {
             biased;

@@ -13,6 +13,9 @@ mod backups;
 mod bad_input;
 mod by_hand;
 mod checker;
+// Only Linux gives loopback more than one address.
+#[cfg(target_os = "linux")]
+mod connections;
 mod crafted;
 mod deny;
 mod desk;
