@@ -952,3 +952,4 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `nothing_denied_is_served_and_nothing_spared_refused…`, `a_restarted_gateway_refuses…` | The same readers and faults, with the list changed by the commands, and cut short once. The second now has a gateway that never saw the folder. | not yet |
 | `deny_line_under_withdrawal`, and the like phase of the outside scenario `denied` | **Laxer:** `deny add` of a withdrawn folder fails, and must be repeated after the undo. The gateway no longer follows anything by itself. The successor demands the failure, 451 on the folder's paths throughout, and 451 for the file's link after the repeat. | not yet |
 | The outside scenarios `browsing`, `searched`, `denied` and the mishap of a denied path | They write the list with `deny add`, and are judged as before. The mishap denies each new file after its version. | not yet |
+| `a_small_upload_is_answered_within_a_minute…` | No longer expected to fail, and it also demands 503. | not yet |

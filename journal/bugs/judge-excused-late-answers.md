@@ -1,6 +1,6 @@
 # The outside judge excused late answers, and never read S3's versions
 
-An independent check of records found what a stricter checker caught and this judge passed. Each gap now has a rule, and a falsified record in `doctor.py`.
+**Late answers are closed in 0.6.0:** see the end. An independent check of records found what a stricter checker caught and this judge passed. Each gap now has a rule, and a falsified record in `doctor.py`.
 
 | it allowed | it now demands |
 |---|---|
@@ -22,8 +22,13 @@ An independent check of records found what a stricter checker caught and this ju
 
 All ran on 73618f67, on three cores that other fault runs shared.
 
-**Late answers (open).** In `upkeep`, 3 of 20,355 reads took 30 to 36 s, and 6 of 1,607 uploads 65 to 74 s. All succeeded. Its 66 nodes were starved, and the cause is not traced.
+**Late answers.** In `upkeep`, 3 of 20,355 reads took 30 to 36 s, and 6 of 1,607 uploads 65 to 74 s. All succeeded. Its 66 nodes were starved, and the cause is not traced.
 The thief's `steward withdraw` was twice killed after 100 s, as [once before](../restored-tests.md), and then took 39 s. With the steward's warm map it took 3 to 13 s. That is not traced either.
 
 One way to a late upload is built directly: the file and then its bookmark each have a write's minute. If each takes 35 s, the 201 comes after 70 s
-(`a_small_upload_is_answered_within_a_minute_although_each_write_takes_35_s`, which is expected to fail). We do not know that the storm's uploads took that way. The late reads have no test.
+(`a_small_upload_is_answered_within_a_minute_although_each_write_takes_35_s`). We do not know that the storm's uploads took that way.
+
+**Fix.** Each request has one deadline, where each of its steps had its own. An upload has a minute from its last byte, and then gets 503. A read's 20 s covered only its headers, and a later chunk got 30 s more, which fits the late reads.
+They now cover its first 4 MiB, less the time that the reader itself takes, in S3 too (`a_read_has_20_s_for_its_first_4_mib…`).
+
+**Cost.** What would have succeeded late now fails in time, and must be repeated. The chunks that were saved or fetched meanwhile are kept, so the repeat is quicker. A machine that is too starved to run its timers is still late.

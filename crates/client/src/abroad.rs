@@ -3,6 +3,8 @@
 //! Keepers abroad fetch a chunk a second or more after it is saved. Every path of a name goes through its newest record
 //! and top page, so a blackout of the home region meanwhile would hide even its oldest files.
 
+use std::collections::HashSet;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,26 +12,47 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
 use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::wire::{Call, Reply, Response, custody};
-use sectionstore_protocol::{Address, Grant};
-use tokio::time::timeout;
+use sectionstore_protocol::{Address, Grant, PublicKey};
+use tokio::time::{Instant, timeout_at};
+use tracing::warn;
 
+use crate::sync::lock;
 use crate::{Client, Error};
 
-/// Copies abroad are spares, so no write fails for lack of them.
+/// For one keeper's answer. If no page at all is taken for so long, the keepers are out of reach.
 const WITHIN: Duration = Duration::from_secs(5);
-/// Enough for the way to a few paths. The pages of a large batch lead mostly to its own files.
-const MOST_CHUNKS: usize = 64;
+/// For all pages. Copies abroad are spares, so slow keepers must not hold an edit up for long, nor fail it.
+const ALL_WITHIN: Duration = Duration::from_secs(20);
 const CHUNKS_AT_ONCE: usize = 16;
 
 impl Client {
-    /// Hands the first of these saved `chunks` to their keepers abroad, as far as those soon take them.
-    pub(crate) async fn send_abroad(&self, grant: &Grant, mut chunks: Vec<Bytes>) {
-        chunks.truncate(MOST_CHUNKS);
-        let sent = stream::iter(chunks).map(|bytes| self.send_one_abroad(grant, bytes));
-        timeout(WITHIN, sent.buffer_unordered(CHUNKS_AT_ONCE).count()).await.ok();
+    /// Hands these saved `chunks` to their keepers abroad, in their order, and warns of those that none takes.
+    pub(crate) async fn send_abroad(&self, grant: &Grant, chunks: Vec<Bytes>) {
+        let (all, began, silent) = (chunks.len(), Instant::now(), &Mutex::default());
+        let sent = stream::iter(chunks).map(|bytes| self.send_one_abroad(grant, bytes, silent));
+        let mut sent = sent.buffer_unordered(CHUNKS_AT_ONCE);
+        let (mut left, mut deadline) = (all, began + WITHIN);
+        while let Ok(Some(outcome)) = timeout_at(deadline, sent.next()).await {
+            if matches!(outcome, Ok(true)) {
+                left -= 1;
+                deadline = (Instant::now() + WITHIN).min(began + ALL_WITHIN);
+            }
+        }
+        if left > 0 {
+            warn!(
+                "no keeper abroad has taken {left} of the version's {all} new pages yet: until they fetch \
+                 those, a blackout at home can hide the name's older files too"
+            );
+        }
     }
 
-    async fn send_one_abroad(&self, grant: &Grant, bytes: Bytes) -> Result<(), Error> {
+    /// Says whether it needs nothing more. It does not wait again for a keeper that has been `silent`.
+    async fn send_one_abroad(
+        &self,
+        grant: &Grant,
+        bytes: Bytes,
+        silent: &Mutex<HashSet<PublicKey>>,
+    ) -> Result<bool, Error> {
         let address = Address::of_chunk(&bytes);
         let keepers = self.look(move |driver| {
             let section = driver.machine.map().section(&address)?.clone();
@@ -40,22 +63,22 @@ impl Client {
                 .then(|| (section.tip(), section.keepers_abroad(&address, &abroad)))
         });
         let Some((known, keepers)) = keepers.await?.filter(|it| !it.1.is_empty()) else {
-            return Ok(());
+            return Ok(true);
         };
         let chunk = Box::new(Chunk { stamp: grant.stamp(self.network(), address), bytes });
         let request = custody::Request::Store { address, chunk, join: None };
         let mut replies = FuturesUnordered::new();
-        for (_, key) in keepers {
-            replies.push(self.call(key, Call { known, request: request.clone().into() }, WITHIN));
+        for (_, key) in keepers.into_iter().filter(|(_, key)| !lock(silent).contains(key)) {
+            let reply = self.call(key, Call { known, request: request.clone().into() }, WITHIN);
+            replies.push(async move { (key, reply.await) });
         }
-        while let Some(reply) = replies.next().await {
-            if let Ok(Reply {
-                response: Response::Custody(custody::Response::Noted { .. }), ..
-            }) = reply
-            {
-                break;
+        while let Some((key, reply)) = replies.next().await {
+            match reply.map(|it: Reply| it.response) {
+                Ok(Response::Custody(custody::Response::Noted { .. })) => return Ok(true),
+                Ok(_) => {}
+                Err(_) => _ = lock(silent).insert(key),
             }
         }
-        Ok(())
+        Ok(false)
     }
 }

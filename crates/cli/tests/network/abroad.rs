@@ -141,6 +141,27 @@ fn a_versions_record_and_top_page_are_abroad_once_it_is_published() -> Result<()
     Ok(())
 }
 
+#[test]
+fn every_page_of_a_wide_edit_goes_abroad_and_a_dead_keeper_costs_only_a_warning() -> Result<()> {
+    let network = start("--nodes 12 --abroad 1 --elders 4 --gateways 0");
+    let (shell, (abroad, _)) = (Shell::of(&network), regions(&network)?);
+    shell.script("for n in $(seq 100); do mkdir -p old/$n new/$n; echo $n > old/$n/a; echo $n > new/$n/b; done")?;
+    shell.run("put old --into sample/boxes --no-wait")?;
+    let put = shell.json("put new --into sample/boxes --add --no-wait")?;
+    let held = std::fs::read_dir(abroad[0].dir.join("chunks"))?.map(|it| Ok(it?.file_name()));
+    let held = Result::<Vec<_>>::from_iter(held)?;
+    let boxes = shell.json(&format!("ls {}/boxes", put["link"].as_str().unwrap()))?;
+    assert_eq!(boxes["entries"].as_array().unwrap().len(), 100);
+    for entry in boxes["entries"].as_array().unwrap() {
+        let link: sectionstore_client::Link = entry["link"].as_str().unwrap().parse()?;
+        assert!(held.contains(&link.top()[0].to_string().into()), "{entry} is only at home");
+    }
+    network.kill(&abroad[0])?;
+    let said = shell.script("sectionstore put old/1/a --into sample/note --no-wait 2>&1")?;
+    assert!(said.contains("no keeper abroad has taken"), "{said}");
+    Ok(())
+}
+
 /// Open: journal/bugs/blackout-after-a-version-hides-the-whole-name.md. Every path of the name needs that record.
 #[test]
 #[should_panic(expected = "a blackout would hide the whole name")]

@@ -22,6 +22,7 @@ use futures_util::future::{BoxFuture, MaybeDone, maybe_done};
 use sectionstore_client::{Error, FileLink, Link, Span};
 use sectionstore_protocol::Address;
 use sectionstore_protocol::io::Source;
+use tokio::time::{Instant, timeout_at};
 
 use super::body::{PIECE_BYTES, Pieces};
 use crate::backlog::{OWNER, Stage};
@@ -68,6 +69,8 @@ pub(crate) struct Download {
     window_bytes: u64,
     /// For how long the reader has kept us waiting, in all.
     waited: Duration,
+    /// When the first [`WINDOW_BYTES`] are due, if the reader keeps us waiting for none of them.
+    due: Option<Instant>,
 }
 
 struct RangeFetch {
@@ -97,12 +100,18 @@ impl Download {
             last: None,
             fetches: VecDeque::new(),
             waited: Duration::ZERO,
+            due: None,
             admitted,
             budget,
             source,
             file,
             range,
         }
+    }
+
+    /// Makes it fail unless the network gives all of a typical record by then. A reader can ask again, or elsewhere.
+    pub fn due(self, due: Instant) -> Self {
+        Self { due: Some(due), ..self }
     }
 
     /// For a piece that has waited since it was taken.
@@ -183,15 +192,8 @@ impl Download {
         OWNER.sync_scope(stage.map(|stage| (self.source, stage)), || (&mut bytes).now_or_never());
         RangeFetch { span, range, bytes, loan, began: self.waited }
     }
-}
 
-/// What a fetch counts as. A small one still costs a call.
-fn cost(range: &Range<u64>) -> u64 {
-    (range.end - range.start).max(BLOCK_BYTES)
-}
-
-impl Pieces for Download {
-    async fn next(&mut self) -> Result<Option<Bytes>, Error> {
+    async fn next_piece(&mut self) -> Result<Option<Bytes>, Error> {
         self.read_ahead();
         while self.fetches.is_empty() {
             let rest = self.at..self.range.end;
@@ -228,6 +230,24 @@ impl Pieces for Download {
             self.read_ahead();
         }
         Ok(Some(piece))
+    }
+}
+
+/// What a fetch counts as. A small one still costs a call.
+fn cost(range: &Range<u64>) -> u64 {
+    (range.end - range.start).max(BLOCK_BYTES)
+}
+
+impl Pieces for Download {
+    async fn next(&mut self) -> Result<Option<Bytes>, Error> {
+        let Some(due) = self.due.filter(|_| self.at - self.range.start < WINDOW_BYTES) else {
+            return self.next_piece().await;
+        };
+        timeout_at(due + self.waited, self.next_piece()).await.unwrap_or_else(|_| {
+            let awaited = self.fetches.front().map(|fetch| fetch.span.address);
+            let top = Link::File(self.file.clone()).top().first().copied();
+            Err(awaited.or(top).map_or(Error::Closed, Error::Unavailable))
+        })
     }
 
     fn note_wait(&mut self, wait: Duration) {

@@ -146,3 +146,32 @@ async fn a_large_file_is_read_far_ahead_only_for_a_fast_reader_and_while_there_i
     assert!(held(1, 1e6).await <= 4);
     assert!(held(10, 1e12).await <= 50 + 10 * 4);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_read_has_20_s_for_its_first_4_mib_not_counting_its_readers_own_time() {
+    let site = Site::new(0, 64).await;
+    let (small, large) = (site.save(&random(3 * CHUNK)).await, site.save(&random(40 * MIB)).await);
+    // A reader who is presumed slow gets one chunk after the other.
+    let tight = Site::with(
+        Config { cache_mib: 0, buffer_mib: 0, ..Config::default() },
+        site.memory.clone(),
+    )
+    .await;
+    let (middle, began) = (site.save(&random(2 * MIB)).await, Instant::now());
+    site.memory.state().delay = Duration::from_secs(8);
+    let answer = tight.get(&middle, &[]).await;
+    assert!(answer.status() == 200 && try_body(answer).await.is_err());
+    assert!(began.elapsed() <= Duration::from_secs(20), "the answer is late");
+
+    site.memory.state().delay = Duration::from_secs(5);
+    let began = Instant::now();
+    assert_eq!(body(site.get(&large, &[]).await).await.len(), 40 * MIB);
+    assert!(began.elapsed() > Duration::from_secs(20), "the rest of a large file has no deadline");
+    let (mut pieces, mut len) = (tight.get(&small, &[]).await.into_body().into_data_stream(), 0);
+    while let Some(piece) = pieces.next().await {
+        let piece = piece.unwrap();
+        len += piece.len();
+        sleep(Duration::from_secs(30)).await;
+    }
+    assert_eq!(len, 3 * CHUNK);
+}

@@ -87,13 +87,26 @@ async fn a_body_that_is_cut_or_has_a_trailer_is_not_acknowledged() {
     assert!(site.memory.state().chunks.is_empty());
 }
 
-/// Open: journal/bugs/judge-excused-late-answers.md. The file and its bookmark each have a write's minute.
+/// The file and its bookmark are written one after the other.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the answer is late")]
 async fn a_small_upload_is_answered_within_a_minute_although_each_write_takes_35_s() {
     let (site, began) = (Site::new(0, 64).await, tokio::time::Instant::now());
     site.memory.state().delay = Duration::from_secs(35);
     let status = post(&site, ("content-type", "text/plain"), b"a scan").await.status();
     let took = began.elapsed();
     assert!(took <= Duration::from_secs(60), "the answer is late: {status} after {took:?}");
+    assert_eq!(status, 503);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_uploads_minute_begins_with_its_last_byte() {
+    let site = Site::new(0, 64).await;
+    site.memory.state().delay = Duration::from_secs(25);
+    let pieces = futures_util::stream::iter(0..5).then(async |_| {
+        sleep(Duration::from_secs(50)).await;
+        Ok::<_, Infallible>("a scan")
+    });
+    let request = Request::post("/upload").header("authorization", "Bearer secret");
+    let answer = site.router.clone().oneshot(request.body(Body::from_stream(pieces)).unwrap());
+    assert_eq!(answer.await.unwrap().status(), 201);
 }
