@@ -21,6 +21,10 @@ pub struct Obstacle {
     pub reason: String,
 }
 
+/// The end of a sentence that begins with "it". A chunk does not show whether the whole file is the same.
+pub(crate) const SHARES_TAKEN_DOWN: &str = "is or shares a chunk with a record that has been taken down: leave it out, or \
+    ask the steward. If it is a redacted copy, save it so that all its bytes differ, as compressing it does";
+
 /// Why an operation failed.
 #[derive(Clone, Debug, thiserror::Error)]
 #[allow(missing_docs)]
@@ -32,6 +36,9 @@ pub enum Error {
     Unavailable(Address),
     #[error("chunk {0} belongs to a record that has been taken down")]
     TakenDown(Address),
+    /// A stream cannot be saved, as this chunk of it is taken down.
+    #[error("not saved, as it {SHARES_TAKEN_DOWN}")]
+    SharesTakenDown(Address),
     /// With the paths that are left out, of which there is at least one.
     #[error(
         "all is fetched and verified but for what has been taken down: {:?}{}",
@@ -195,6 +202,11 @@ fn standing(cause: PublishError) -> &'static str {
 }
 
 impl Error {
+    /// For `map_err`, where a stream is saved.
+    pub(crate) fn of_stream(self) -> Self {
+        if let Self::TakenDown(chunk) = self { Self::SharesTakenDown(chunk) } else { self }
+    }
+
     /// For `map_err`: an I/O error at `path`.
     pub(crate) fn at(path: &Path) -> impl Fn(io::Error) -> Self {
         move |cause| Self::Io { path: path.to_owned(), cause: Arc::new(cause) }

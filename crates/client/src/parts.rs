@@ -38,7 +38,7 @@ impl Publisher {
         });
         let save = |chunk: Bytes| async move {
             let address = Address::of_chunk(&chunk);
-            self.put_chunks([chunk]).await.map(|()| address)
+            self.put_chunks([chunk]).await.map(|()| address).map_err(Error::of_stream)
         };
         chunks.map_ok(save).try_buffered(CHUNKS_AT_ONCE).try_collect().await
     }

@@ -144,9 +144,7 @@ impl Tree {
             }
         };
         link.map_err(|cause| match cause {
-            Error::TakenDown(_) => {
-                unsavable(path, "has been taken down: leave it out, or ask the steward")
-            }
+            Error::TakenDown(_) => unsavable(path, crate::error::SHARES_TAKEN_DOWN),
             cause => cause,
         })
     }

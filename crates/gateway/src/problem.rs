@@ -86,7 +86,7 @@ impl Problem {
             )
             | Self::NoImages => StatusCode::NOT_FOUND,
             Self::Range(_) => StatusCode::RANGE_NOT_SATISFIABLE,
-            Self::Denied | Self::Client(Error::TakenDown(_)) => {
+            Self::Denied | Self::Client(Error::TakenDown(_) | Error::SharesTakenDown(_)) => {
                 StatusCode::UNAVAILABLE_FOR_LEGAL_REASONS
             }
             Self::Changed | Self::Replaced => StatusCode::PRECONDITION_FAILED,

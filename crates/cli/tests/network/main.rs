@@ -40,6 +40,7 @@ mod purges;
 mod readiness;
 mod refound;
 mod registers;
+mod related;
 mod repair;
 mod repetitive;
 mod rescue;

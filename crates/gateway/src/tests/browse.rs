@@ -355,6 +355,7 @@ async fn what_is_withdrawn_is_refused_from_the_cache_in_the_collection_and_as_an
     assert_eq!(text(site.get("/", &[]).await).await.matches("taken down").count(), 1);
     let upload = site.ask("POST /upload", &[("authorization", "Bearer secret")], b"secret").await;
     assert_eq!(upload.status(), 451);
+    assert!(text(upload).await.contains("shares a chunk with"));
     site.shared.deny.set_takedowns(Takedowns::default());
     assert_eq!(statuses().await, [200; 4]);
 }

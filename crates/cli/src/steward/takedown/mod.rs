@@ -5,6 +5,7 @@ mod list;
 mod outage;
 mod purge;
 mod refusal;
+mod related;
 mod remains;
 mod savers;
 pub mod undelivered;

@@ -20,6 +20,7 @@ use serde_json::json;
 
 use super::list::list;
 use super::refusal::ensure_refused;
+use super::related::Related;
 use super::withdrawals::{LOST, Withdrawal, Withdrawals};
 use crate::console::{self, Console, count, note, program};
 use crate::steward::announce::store_and_deliver;
@@ -175,8 +176,11 @@ impl Withdraw {
         let warnings = new.iter().flat_map(|at| warnings(&withdrawals.all[*at], &cover.lines[*at]));
         let warnings = Vec::from_iter(warnings.chain(doubts(&cover, doubt)).chain(of_others));
         text.extend(warnings.iter().map(|warning| format!("Careful: {warning}")));
+        let related = Related::find(client, &self.action.what, &takedowns, &after).await;
+        text.extend(related.text(&self.common.folder.dir));
         let json = json!({
             "withdrawals": Vec::from_iter(shown), "withdrawn_chunks": after.len(), "warnings": warnings,
+            "related": related.json(),
         });
         console.report(&json, text.join("\n"))?;
         console::confirm(self.common.yes, "readers will notice this at once").await?;

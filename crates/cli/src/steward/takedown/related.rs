@@ -1,0 +1,286 @@
+//! What a withdrawal leaves public, although it may be the same record: other forms, earlier contents, and the
+//! volume's PDFs and METS.
+//!
+//! Names only suggest these, so none is withdrawn unasked. The steward gets the list, and the command that covers it.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::path::Path;
+use std::pin::pin;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use futures_util::future::{join_all, ready};
+use futures_util::{StreamExt, TryStreamExt};
+use sectionstore_client::forms::Kinship;
+use sectionstore_client::{
+    Client, CollectionVersion, Difference, Error, Link, Reader, Reference, Root,
+};
+use sectionstore_protocol::Address;
+use sectionstore_protocol::notice::Takedowns;
+use serde_json::{Value, json};
+use tokio::time::timeout;
+
+use crate::console::{count, program, quoted};
+
+/// A withdrawal may be urgent. It looks for so long in the version that is named, and in the earlier ones.
+const PATIENCE: (Duration, Duration) = (Duration::from_secs(30), Duration::from_secs(10));
+/// The entries that are listed around one folder, and the differences that are noted between two of its states.
+const MOST_ENTRIES: usize = 1_000_000;
+const VERSIONS_AT_ONCE: usize = 16;
+/// The lines of one list. Its command and the JSON have all.
+const MOST_SHOWN: usize = 20;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Relation {
+    Form,
+    Whole,
+    Earlier,
+    Possible,
+}
+
+impl Relation {
+    /// For programs, and for people.
+    fn words(self) -> (&'static str, &'static str) {
+        match self {
+            Self::Form => ("form", "another form"),
+            Self::Whole => ("whole", "may hold the whole volume"),
+            Self::Earlier => ("earlier", "in an earlier version"),
+            Self::Possible => ("possible", "a similar name"),
+        }
+    }
+}
+
+struct Candidate {
+    relation: Relation,
+    at: Reference,
+    link: Link,
+}
+
+/// What is withdrawn in one folder.
+enum Target<'a> {
+    Files(Vec<&'a str>),
+    Folder(Link),
+}
+
+#[derive(Default)]
+pub struct Related {
+    found: Vec<Candidate>,
+    /// Where it could not look.
+    doubts: BTreeSet<String>,
+}
+
+impl Related {
+    /// Looks around the `paths`, for all that readers still get once the chunks `after` are withdrawn.
+    pub async fn find(
+        client: &Client,
+        paths: &[Reference],
+        before: &Takedowns,
+        after: &BTreeSet<Address>,
+    ) -> Self {
+        let (mut related, refused) = (Self::default(), before.clone());
+        let check =
+            move |chunk| refused.of(&chunk).map_or(Ok(()), |_| Err(Error::TakenDown(chunk)));
+        let reader = client.reader().with_filter(check);
+        for paths in paths.chunk_by(|a, b| a.root == b.root) {
+            if let Err(cause) = related.look_around(client, &reader, paths).await {
+                related.doubt(&paths[0].root, &cause);
+            }
+        }
+        let is_down = |chunk: &Address| after.contains(chunk) || before.is_purged(chunk);
+        // A path that was named and is spared has its own warning.
+        related.found.retain(|it| {
+            it.link.bytes() > 0 && !it.link.top().iter().any(is_down) && !paths.contains(&it.at)
+        });
+        related.found.sort_by_key(|it| it.relation);
+        let mut seen = HashSet::new();
+        related.found.retain(|it| seen.insert((it.at.path.clone(), it.link.clone())));
+        related
+    }
+
+    fn doubt(&mut self, root: &Root, cause: &Error) {
+        if !matches!(cause, Error::TakenDown(_) | Error::NoSuchPath(_)) {
+            self.doubts.insert(format!("not all of {root} could be looked at: {cause}"));
+        }
+    }
+
+    /// All `paths` have one root.
+    async fn look_around(
+        &mut self,
+        client: &Client,
+        reader: &Reader,
+        paths: &[Reference],
+    ) -> Result<(), Error> {
+        let root = &paths[0].root;
+        let top = client.resolve(&Reference::new(root.clone(), "")).await?;
+        let (mut files, mut targets) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for Reference { path, .. } in paths {
+            let (folder, name) = path.rsplit_once('/').unwrap_or(("", path));
+            match reader.resolve(&top.link, path).await {
+                Ok(link @ Link::Folder(_)) => targets.push((&**path, Target::Folder(link))),
+                Ok(Link::File(_)) => files.entry(folder).or_default().push(name),
+                Err(cause) => self.doubt(root, &cause),
+            }
+        }
+        targets.extend(files.into_iter().map(|(folder, names)| (folder, Target::Files(names))));
+        let mut folders = BTreeSet::from_iter(targets.iter().map(|it| it.0.to_owned()));
+        match timeout(PATIENCE.0, look(reader, (root, &top.link), &targets)).await {
+            Ok((related, volume)) => {
+                folders.extend(volume);
+                self.add(related, None);
+            }
+            Err(_) => _ = self.doubts.insert(format!("{root} took too long to look at")),
+        }
+        if let Some(version) = top.version {
+            self.look_back(reader, version, &targets, &folders).await;
+        }
+        Ok(())
+    }
+
+    /// Looks in each version before `named` in which the `folders` are not as in a later one.
+    async fn look_back(
+        &mut self,
+        reader: &Reader,
+        named: CollectionVersion,
+        targets: &[(&str, Target<'_>)],
+        folders: &BTreeSet<String>,
+    ) {
+        let (number, mut last, mut seen) = (named.number(), named.root(), HashSet::new());
+        let with_state = |version: CollectionVersion| async move {
+            let links = join_all(folders.iter().map(|it| reader.resolve(version.link(), it))).await;
+            // What cannot be read is looked at, so that the cause is told.
+            let is_known = links.iter().all(|it| matches!(it, Ok(_) | Err(Error::NoSuchPath(_))));
+            Ok((version, is_known.then(|| Vec::from_iter(links.into_iter().map(Result::ok)))))
+        };
+        let versions =
+            reader.log(named, usize::MAX).map_ok(with_state).try_buffered(VERSIONS_AT_ONCE);
+        let changed = versions.try_filter(|(version, state)| {
+            ready(state.clone().is_none_or(|it| seen.insert(it)) && version.number() < number)
+        });
+        let looks = changed.map_ok(|(version, _)| async move {
+            Ok((version.root(), look(reader, (&version.root(), version.link()), targets).await.0))
+        });
+        let work = async {
+            let mut looks = pin!(looks.try_buffered(VERSIONS_AT_ONCE));
+            while let Some(next) = looks.next().await {
+                let (root, related) = next?;
+                self.add(related, Some(Relation::Earlier));
+                last = root;
+            }
+            Ok::<_, Error>(())
+        };
+        let cause = match timeout(PATIENCE.1, work).await {
+            Ok(Ok(())) => return,
+            Ok(Err(cause)) => cause.to_string(),
+            Err(_) => "that took too long".to_owned(),
+        };
+        self.doubts.insert(format!("not all versions before {last} were looked at: {cause}"));
+    }
+
+    fn add(&mut self, other: Self, at_least: Option<Relation>) {
+        let relation = |it: &Candidate| it.relation.max(at_least.unwrap_or(it.relation));
+        self.found
+            .extend(other.found.into_iter().map(|it| Candidate { relation: relation(&it), ..it }));
+        self.doubts.extend(other.doubts);
+    }
+
+    pub fn json(&self) -> Value {
+        let found = self.found.iter().map(|it| {
+            json!({ "what": it.at.to_string(), "link": it.link.to_string(), "relation": it.relation.words().0 })
+        });
+        json!({ "found": Vec::from_iter(found), "doubts": self.doubts })
+    }
+
+    /// Its paragraphs, for the steward whose folder is `dir`.
+    pub fn text(&self, dir: &Path) -> Vec<String> {
+        let (likely, possible) =
+            self.found.split_at(self.found.partition_point(|it| it.relation < Relation::Possible));
+        let lists = [
+            (likely, "that may be the same record", "To cover all of these"),
+            (
+                possible,
+                "with a similar name or place",
+                "Look at each, as it may be another record. To cover them",
+            ),
+        ];
+        let lists = lists.into_iter().filter(|it| !it.0.is_empty()).map(|(all, what, advice)| {
+            let lines = all.iter().take(MOST_SHOWN);
+            let lines =
+                lines.map(|it| format!("\n  {:?} ({})", it.at.to_string(), it.relation.words().1));
+            format!(
+                "Readers can still get {} {what}:{}{}\n{advice}: {} steward withdraw --dir {} {}",
+                count(all.len(), "item"),
+                String::from_iter(lines),
+                if all.len() > MOST_SHOWN { "\n  ..." } else { "" },
+                program(),
+                quoted(dir),
+                Vec::from_iter(all.iter().map(|it| argument(&it.at))).join(" "),
+            )
+        });
+        let doubts = self.doubts.iter().map(|it| format!("Other forms may stay public, as {it}"));
+        lists.chain(doubts).collect()
+    }
+}
+
+/// Any publisher chooses names. In a URL's path, none can steer a terminal or a shell.
+fn argument(at: &Reference) -> String {
+    let is_plain = |c: char| c.is_alphanumeric() || " /@._-".contains(c);
+    let text = at.to_string();
+    if text.chars().all(is_plain) { quoted(Path::new(&text)) } else { at.url() }
+}
+
+/// What is related to the `targets` under one root, and the folders in which any of that lies.
+async fn look(
+    reader: &Reader,
+    (root, top): (&Root, &Link),
+    targets: &[(&str, Target<'_>)],
+) -> (Related, BTreeSet<String>) {
+    let (mut related, mut folders) = (Related::default(), BTreeSet::new());
+    for (folder, target) in targets {
+        let mut found = Vec::new();
+        match look_at(reader, (top, folder), target, &mut found, &mut folders).await {
+            Ok(()) => {}
+            Err(cause) => related.doubt(root, &cause),
+        }
+        related.found.extend(found.into_iter().map(|(relation, path, link)| Candidate {
+            relation,
+            at: Reference::new(root.clone(), &path),
+            link,
+        }));
+    }
+    (related, folders)
+}
+
+async fn look_at(
+    reader: &Reader,
+    (top, folder): (&Link, &str),
+    target: &Target<'_>,
+    found: &mut Vec<(Relation, String, Link)>,
+    folders: &mut BTreeSet<String>,
+) -> Result<(), Error> {
+    let names = if let Target::Files(names) = target { &names[..] } else { &[] };
+    let mut forms = reader.forms(top, (folder, names), MOST_ENTRIES).await?;
+    for form in forms.of_each.into_iter().flatten() {
+        let is_likely = form.kinship <= Kinship::Likely;
+        found.push((
+            if is_likely { Relation::Form } else { Relation::Possible },
+            form.path,
+            form.link,
+        ));
+    }
+    let is_within = |path: &str, folder: &str| Path::new(path).starts_with(folder);
+    forms.wholes.retain(|path, _| !(names.is_empty() && is_within(path, folder)));
+    found.extend(forms.wholes.into_iter().map(|(path, link)| (Relation::Whole, path, link)));
+    folders.extend(found.iter().map(|it| it.1.rsplit_once('/').unwrap_or_default().0.to_owned()));
+    folders.extend(forms.folders.keys().cloned());
+    if let Target::Folder(named) = target {
+        forms.folders.retain(|path, _| !is_within(path, folder) && !is_within(folder, path));
+        found.extend(forms.folders.into_iter().map(|(path, link)| (Relation::Form, path, link)));
+        let (state, found) = (reader.resolve(top, folder).await?, Mutex::new(found));
+        let note = |Difference { path, old, .. }| {
+            let old = old.map(|link| (Relation::Earlier, format!("{folder}/{path}"), link));
+            found.lock().expect("nothing panics under this lock").extend(old);
+        };
+        reader.diff_past_takedowns(&state, named, MOST_ENTRIES as u64, &note).await?;
+    }
+    forms.gap.map_or(Ok(()), Err)
+}
