@@ -14,9 +14,9 @@ use tokio::time::{Instant, sleep};
 use super::home::Home;
 use super::index::{Change, Index, Item, State, View};
 use super::text::Format;
-use super::{blocking, in_background};
+use super::{Unsearched, blocking, in_background};
 use crate::budget::Budget;
-use crate::content::media::SNIFF_BYTES;
+use crate::content::media::{self, SNIFF_BYTES};
 use crate::deny::DenyList;
 use crate::place::join;
 use crate::problem::Problem;
@@ -138,12 +138,18 @@ impl Follower {
 
 fn new_item(path: String, link: Link) -> Change {
     let state = match &link {
-        Link::File(file) if file.bytes() == 0 || !Format::may_be_at(&path) => State::Named,
+        Link::File(file) if file.bytes() == 0 => State::Named,
+        Link::File(_) if !Format::may_be_at(&path) => unsearched(&path, &[]),
         // No reader gets into it.
         Link::Folder(_) if path.split('/').count() >= MAX_NESTING as usize => State::Named,
         _ => State::Due(0),
     };
     Change::Put(Item { path, link, after: String::new() }, state)
+}
+
+/// For a file that is no text, and begins with `start`.
+fn unsearched(path: &str, start: &[u8]) -> State {
+    State::Unsearched(Unsearched::of(media::kind(media::by_name(path), start)))
 }
 
 fn after_failure(cause: &Error) -> State {
@@ -301,7 +307,7 @@ impl Feed {
         // A small file takes one read.
         let first =
             start(if file.bytes() <= SMALL_BYTES { SMALL_BYTES } else { SNIFF_BYTES }).await?;
-        let Some(format) = Format::of(path, &first) else { return Ok(State::Named) };
+        let Some(format) = Format::of(path, &first) else { return Ok(unsearched(path, &first)) };
         if file.bytes() > MOST_TEXT_BYTES {
             return Ok(State::TooLong);
         }

@@ -27,6 +27,7 @@ use tracing::warn;
 
 use super::checked::{Checked, Held};
 use super::text::{Format, Words, unsure};
+use super::unsearched::{LeftOut, Unsearched};
 use super::words::{self, Phrases};
 
 // In the order of `schema`.
@@ -40,6 +41,7 @@ const JOINED: Field = Field::from_field_id(6);
 const UNSURE: Field = Field::from_field_id(7);
 /// Orders the hits of equal score, alike in every index.
 const TIE: Field = Field::from_field_id(8);
+const UNSEARCHED: Field = Field::from_field_id(9);
 /// Of the texts in guessed encodings that a search misses, it looks at so many, and at so many bytes.
 const MOST_UNSURE: (usize, usize) = (1000, 16 << 20);
 /// When a text is due that cannot be read whole.
@@ -59,6 +61,7 @@ fn schema() -> Schema {
     schema.add_text_field("joined", TEXT);
     schema.add_text_field("unsure", STORED);
     schema.add_u64_field("tie", FAST);
+    schema.add_u64_field("unsearched", INDEXED);
     schema.build()
 }
 
@@ -74,6 +77,8 @@ pub(super) enum State {
     Due(u64),
     /// It has no text, and is found by its path alone.
     Named,
+    /// So is a file that may have words, in a form that is not read.
+    Unsearched(Unsearched),
     /// So is a text that is too long.
     TooLong,
     Read {
@@ -234,6 +239,7 @@ fn document(Item { path, link, after }: &Item, state: State) -> TantivyDocument 
         State::Due(second) => document.add_u64(DUE, second),
         State::TakenDown => document.add_u64(DUE, NEVER),
         State::Named => {}
+        State::Unsearched(kind) => document.add_u64(UNSEARCHED, kind as u64),
         State::TooLong => unread(&mut document, "it is too long"),
         State::Read { format, bytes, chunks } => {
             let Words { shown, joined, doubt, unsure } = format.words(&bytes);
@@ -303,7 +309,7 @@ impl View {
             // A block is as long as the longest text, so none is kept.
             let searcher = reader.doc_store_cache_num_blocks(0).try_into()?.searcher();
             for segment in searcher.segment_readers() {
-                for field in [PATH, WORDS, KEY, DUE, JOINED] {
+                for field in [PATH, WORDS, KEY, DUE, JOINED, UNSEARCHED] {
                     segment.inverted_index(field)?;
                 }
             }
@@ -386,6 +392,15 @@ impl View {
             Box::new(BooleanQuery::new_multiterms_query(keys.collect())),
         ];
         Ok(self.searcher.search(&BooleanQuery::intersection(unread), &Count)? == 0)
+    }
+
+    pub fn left_out(&self, folder: &str) -> Result<LeftOut> {
+        let count = |kind| {
+            let term = Term::from_field_u64(UNSEARCHED, kind as u64);
+            let query = Box::new(TermQuery::new(term, IndexRecordOption::Basic));
+            Ok((kind, self.searcher.search(&within(folder, vec![query]), &Count)?))
+        };
+        Unsearched::ALL.into_iter().map(count).collect()
     }
 
     /// The `most` items in `folder` that match best, and what makes their snippets.

@@ -11,6 +11,7 @@ mod follow;
 mod home;
 mod index;
 mod text;
+mod unsearched;
 mod words;
 
 use std::collections::HashMap;
@@ -33,6 +34,7 @@ use tracing::warn;
 use self::follow::{Feed, Follower};
 use self::home::Home;
 use self::index::{Index, View};
+pub(crate) use self::unsearched::{LeftOut, Unsearched};
 pub(crate) use self::words::Phrases;
 use crate::budget::Budget;
 use crate::config::Config;
@@ -93,6 +95,7 @@ pub(crate) struct Candidates {
     is_cut: bool,
     /// Whether no hit has been missed so far.
     pub is_complete: bool,
+    pub left_out: LeftOut,
 }
 
 pub(crate) struct Candidate {
@@ -177,6 +180,7 @@ impl Search {
                 && view.link.is_some()
                 && view.has_read(&path, edition)?
                 && !view.may_miss(&path, &phrases)?;
+            let left_out = view.left_out(&path)?;
             let is_cut = found.len() == MOST_CANDIDATES;
             let (left, depth) = (found.into_iter(), path.split_terminator('/').count());
             drop(turn);
@@ -188,6 +192,7 @@ impl Search {
                 turns,
                 is_cut,
                 is_complete,
+                left_out,
             })
         })
         .await

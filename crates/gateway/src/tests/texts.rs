@@ -386,3 +386,49 @@ async fn a_text_whose_only_accent_is_its_last_byte_is_not_labelled_with_a_wrong_
     let answer = site.get(&url, &[]).await;
     assert!(!header(&answer, "content-type").contains("utf-8"), "it is labelled UTF-8");
 }
+
+#[tokio::test]
+async fn escapes_of_json_are_read_under_any_name_and_a_word_that_began_on_the_page_before_is_found()
+{
+    let line = r#"{"name": "Anna\nM\u00fcller"}"#;
+    let part = "<alto><String CONTENT='ler' SUBS_TYPE='HypPart2' SUBS_CONTENT='Müller'/></alto>";
+    let files = [
+        ("manifest", line),
+        ("export.txt", line),
+        ("table.csv", r#"7,"{""name"": ""M\u00fcller""}""#),
+        ("path.txt", r#"Saved as "C:\nice\Müller""#),
+        ("next-page.xml", part),
+    ];
+    finds_all(&files, "müller").await;
+    finds_all(&files[3..4], "nice").await;
+}
+
+#[tokio::test]
+async fn a_search_says_which_files_it_has_not_looked_into() {
+    let site = Site::new(8, 64).await;
+    let files: [(_, &[u8]); 8] = [
+        ("a/1.pdf", b"%PDF-1.4 (Aldous)"),
+        ("a/report", b"%PDF-1.7 (Aldous)"),
+        ("a/1.tif", b"scan"),
+        ("a/minutes.docx", b"PK\x03\x04\0\0"),
+        ("a/empty.pdf", b""),
+        ("b/tape.wav", b"sound"),
+        ("c/1.txt", b"Brandt"),
+        ("c/plan.svg", b"<svg/>"),
+    ];
+    let link = site.folder(&files).await;
+    for top in [site.rolls(&link), format!("/a/{link}/")] {
+        for (folder, [pdfs, images, recordings, others], said) in [
+            ("", [2, 1, 1, 1], "inside 2 PDFs, 1 image, 1 recording and 1 other file in"),
+            ("b/", [0, 0, 1, 0], "inside 1 recording in"),
+            ("c/", [0; 4], "“<bdi>aldous</bdi>”.</p><ul"),
+        ] {
+            let url = format!("{top}{folder}");
+            assert_eq!(site.paths(&url, "aldous").await, [""; 0]);
+            let expected = serde_json::json!({ "pdfs": pdfs, "images": images, "recordings": recordings, "others": others });
+            assert_eq!(site.search(&url, "aldous").await["left_out"], expected);
+            let page = text(site.get(&format!("{url}?search=aldous"), &[]).await).await;
+            assert!(page.contains(said), "{page}");
+        }
+    }
+}

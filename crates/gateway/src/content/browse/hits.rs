@@ -12,7 +12,7 @@ use crate::html::number;
 use crate::place::join;
 use crate::problem::Problem;
 use crate::proxy::url;
-use crate::search::{Candidate, Phrases, Snippet};
+use crate::search::{Candidate, LeftOut, Phrases, Snippet};
 
 const HITS_PER_PAGE: usize = 50;
 /// A page follows the paths of all hits before it. A count of those that it skipped would tell what is in a withdrawn text.
@@ -26,6 +26,7 @@ struct Hits {
     hits: Vec<Hit>,
     has_more: bool,
     may_lack_some: bool,
+    left_out: LeftOut,
 }
 
 pub(super) fn form(here: &str, words: &str) -> Markup {
@@ -68,7 +69,12 @@ async fn find(
     let paths = Vec::from_iter(found.iter().map(|hit| join(&visit.place.path, &hit.path)));
     let mut scans = scans_of(&top, &paths).await;
     let hits = Vec::from_iter(found.into_iter().zip(paths.iter().map(|it| scans.remove(it))));
-    Ok(Hits { hits, has_more, may_lack_some: !candidates.is_complete })
+    Ok(Hits {
+        hits,
+        has_more,
+        may_lack_some: !candidates.is_complete,
+        left_out: candidates.left_out,
+    })
 }
 
 pub(super) async fn answer(
@@ -89,7 +95,9 @@ pub(super) async fn answer(
         let snippet = if hit.snippet.is_empty() { &hit.path } else { hit.snippet.fragment() };
         json!({ "path": hit.path, "snippet": snippet, "page": page_of(visit, hit, scan) })
     }));
-    let all = json!({ "hits": hits, "more": found.has_more, "complete": !found.may_lack_some });
+    let all = json!({
+        "hits": hits, "more": found.has_more, "complete": !found.may_lack_some, "left_out": found.left_out,
+    });
     visit.json("application/json", all.to_string() + "\n").await
 }
 
@@ -110,7 +118,10 @@ fn page_of(visit: &PageRequest, hit: &Candidate, scan: &Option<String>) -> Strin
 }
 
 async fn show(visit: &PageRequest<'_>, words: &str, page: usize, found: Hits) -> Markup {
-    let Hits { hits, has_more, may_lack_some } = found;
+    let Hits { hits, has_more, may_lack_some, left_out } = found;
+    let left_out = Vec::from_iter(left_out.iter().filter(|it| *it.1 > 0).map(|(kind, count)| {
+        format!("{} {}{}", number(*count), kind.noun(), if *count == 1 { "" } else { "s" })
+    }));
     let (here, before) = (visit.folder_url(usize::MAX), (page - 1) * HITS_PER_PAGE);
     let to = |page| format!("{here}?search={}&page={page}", escape(words));
     let main = html! {
@@ -128,6 +139,12 @@ async fn show(visit: &PageRequest<'_>, words: &str, page: usize, found: Hits) ->
             }
             " with “" bdi { (words) } "”."
             @if has_more && page == MOST_PAGES { " There are more: add a word, or search a smaller folder." }
+        }
+        @if let Some((last, others)) = left_out.split_last() {
+            p #left-out { small {
+                "The words inside " (others.join(", ")) @if !others.is_empty() { " and " } (last)
+                " in this folder have not been searched. Such files are found only by their names."
+            } }
         }
         ul .hits { @for (hit, scan) in &hits { li {
             a href=(page_of(visit, hit, scan)) { bdi { (hit.path) } }

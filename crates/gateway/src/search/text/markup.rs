@@ -97,6 +97,8 @@ struct ReaderState {
     word: Within,
     /// Whether one of ABBYY's letters has just ended. A space has an element of its own there.
     is_after_letter: bool,
+    /// The broken word of ALTO whose second part is yet to come.
+    begun: String,
 }
 
 /// The element that the reader is in, if any, and how many of that name are open.
@@ -186,7 +188,16 @@ impl Reader<'_> {
                 let content = get("content").unwrap_or_default();
                 match (get("subs_type"), get("subs_content")) {
                     (Some(part @ ("HypPart1" | "HypPart2")), Some(whole)) => {
-                        self.words.shown.push(if part == "HypPart1" { whole } else { "" });
+                        // The first part may be on the page before.
+                        let begun = std::mem::take(&mut state.begun);
+                        if part == "HypPart1" {
+                            state.begun = whole.into();
+                        }
+                        self.words.shown.push(if part == "HypPart2" && begun == whole {
+                            ""
+                        } else {
+                            whole
+                        });
                         self.words.joined.end_word();
                         self.words.joined.push(content);
                     }

@@ -11,6 +11,7 @@ use std::collections::HashSet;
 use bytes::Bytes;
 use unicode_normalization::char::is_combining_mark;
 
+use super::Unsearched;
 use crate::content::media;
 
 /// Extensions that have no media type.
@@ -116,10 +117,9 @@ impl Words {
 impl Format {
     /// Whether a file at `path` is worth a look at its first bytes. That would be too much for millions of scans.
     pub fn may_be_at(path: &str) -> bool {
-        let is_media = |mime: &str| {
-            ["image/", "audio/", "video/", "application/pdf"].iter().any(|it| mime.starts_with(it))
-        };
-        media::by_name(path).is_none_or(|mime| Self::of_type(mime).is_some() || !is_media(mime))
+        let may_be_text =
+            |mime| Self::of_type(mime).is_some() || Unsearched::of(mime) == Unsearched::Others;
+        media::by_name(path).is_none_or(may_be_text)
     }
 
     /// None if the file at `path`, which begins with `start`, is no text.
@@ -158,7 +158,14 @@ impl Format {
     fn read(self, text: &str) -> Words {
         let mut words = no_words();
         match self {
-            Self::Plain => words.push(text),
+            Self::Plain => {
+                words.push(text);
+                // JSON comes under any name, and within logs and tables.
+                if text.contains('\\') && text.contains('"') {
+                    words.joined.end_word();
+                    words.joined.push(&unescape(text));
+                }
+            }
             Self::Html | Self::Xml => markup::read(text, matches!(self, Self::Html), &mut words),
             Self::Json => words.push(&unescape(text)),
         }
