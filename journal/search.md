@@ -115,3 +115,8 @@ Indexes lie in `--index-dir`, by default `gateway-index` in `--map-dir`. They ar
 Words that are taken down are erased from them within a minute of any work under way, and read again if the takedown ends. The index of a name that nobody has searched since the start waits for that search.
 
 For a ZIP, the gateway holds about 500 bytes for each item.
+
+## Two rules that were dropped in 0.6.0
+
+- After a takedown, only the segments with deleted items from its chunks or folders were written anew. An empty or spared file has no such chunk, so its name stayed if it had left the folder earlier. Now every segment with deleted items is written anew. That costs up to one pass over the index for each takedown, and at each start while anything is taken down, on a thread that gives way.
+- A passing index had paths from its own folder, and a search dropped the phrases that the folder's path had. That missed a phrase which ran from one into the other. The index now has whole paths, so one folder at two paths has two indexes.

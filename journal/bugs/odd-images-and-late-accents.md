@@ -19,4 +19,5 @@ The first request for a text that begins in ASCII, even a `HEAD`, reads up to 1 
 
 A test of the fix found a wrong label if the first accent was the last byte of the first 32 KiB, or of the MiB that is searched. Both are mended, and have their cases.
 
-**Open, and no fix was tried.** A further test found the same if the only accent is the file's last byte, as in 0.4.0. `a_text_whose_only_accent_is_its_last_byte_is_not_labelled_with_a_wrong_encoding` is expected to fail.
+**Fixed in 0.6.0.** A further test found the same if the only accent is the file's last byte. The detector was never told that the file had ended, and waited for the rest of a UTF-8 character.
+It is told now, but only if all before the last three bytes is ASCII: otherwise a UTF-8 text that was cut within a character would be read in another encoding throughout. The test is `a_text_whose_only_accent_is_its_last_byte_is_not_labelled_with_a_wrong_encoding`.

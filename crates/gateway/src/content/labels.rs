@@ -38,7 +38,7 @@ impl Labels {
             return label;
         }
         let mime = media::kind(named, start);
-        let mut label = media::labelled(mime, start);
+        let mut label = media::labelled(mime, start, start.len() as u64 == file.bytes());
         let start = uncut(start);
         if label.ends_with("utf-8") && start.is_ascii() && file.bytes() > key.2 as u64 {
             let search = beyond_ascii(download(file.bytes().min(MOST_ASCII_BYTES)));
@@ -48,7 +48,11 @@ impl Labels {
                 {
                     mime.to_owned()
                 }
-                Ok(Ok(Some(later))) => media::labelled(mime, &[start, &later].concat()),
+                Ok(Ok(Some(later))) => media::labelled(
+                    mime,
+                    &[start, &later].concat(),
+                    file.bytes() <= MOST_ASCII_BYTES,
+                ),
                 Ok(Ok(None)) if file.bytes() <= MOST_ASCII_BYTES => label,
                 Ok(Ok(None)) => mime.to_owned(),
                 // The next reader may have more luck.

@@ -89,9 +89,9 @@ pub(crate) fn drawing(start: &[u8]) -> Option<StartTag<()>> {
 }
 
 /// The `Content-Type` of a file of type `mime` that begins with `start`. For a text, it has the encoding.
-pub(super) fn labelled(mime: &str, start: &[u8]) -> String {
+pub(super) fn labelled(mime: &str, start: &[u8], is_whole: bool) -> String {
     let Some(kind) = mime.strip_prefix("text/") else { return mime.to_owned() };
-    let encoding = encodings(start)[0];
+    let encoding = encodings(start, is_whole)[0];
     // These can name their own encoding, and the header would overrule that with a guess.
     if ["html", "xml", "css"].contains(&kind) && (start.is_ascii() || encoding != UTF_8) {
         return mime.to_owned();
@@ -100,12 +100,12 @@ pub(super) fn labelled(mime: &str, start: &[u8]) -> String {
 }
 
 /// The beginning of a text, as a browser would read it from a disk.
-pub(crate) fn decode(start: &[u8]) -> String {
-    encodings(start)[0].decode(start).0.into_owned()
+pub(crate) fn decode(start: &[u8], is_whole: bool) -> String {
+    encodings(start, is_whole)[0].decode(start).0.into_owned()
 }
 
 /// The encoding of a text that begins with `start`, and another that it may be in. Mostly they are the same.
-pub(crate) fn encodings(start: &[u8]) -> [&'static Encoding; 2] {
+pub(crate) fn encodings(start: &[u8], is_whole: bool) -> [&'static Encoding; 2] {
     match (Encoding::for_bom(start), start) {
         (Some((marked, _)), _) => return [marked; 2],
         (_, [b'<', 0, b'?', 0, ..]) => return [UTF_16LE; 2],
@@ -113,7 +113,8 @@ pub(crate) fn encodings(start: &[u8]) -> [&'static Encoding; 2] {
         _ => {}
     }
     let mut detector = EncodingDetector::new(Iso2022JpDetection::Allow);
-    detector.feed(start, false);
+    // A last byte beyond ASCII is a letter. But after other accents, it rather shows that the file was cut short.
+    detector.feed(start, is_whole && start[..start.len().saturating_sub(3)].is_ascii());
     let guessed = detector.guess(None, Utf8Detection::Allow);
     // Editors leave a declaration as it is, whatever they save the text in.
     match xmldecl::parse(start).or_else(|| declared_in_html(start)) {
@@ -150,7 +151,7 @@ fn declared_in_html(start: &[u8]) -> Option<&'static Encoding> {
 fn is_text(start: &[u8]) -> bool {
     // DOS ends a text with the last of these.
     let is_plain = |c: char| !c.is_ascii_control() || c.is_ascii_whitespace() || c == '\x1a';
-    !start.is_empty() && decode(start).chars().all(is_plain)
+    !start.is_empty() && decode(start, false).chars().all(is_plain)
 }
 
 /// What keeps a browser from running this content as a page of the gateway. A PDF's viewers isolate it

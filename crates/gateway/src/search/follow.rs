@@ -112,7 +112,6 @@ impl Follower {
             let denied = view.read_from(&chunks)?.into_iter().filter(|it| deny.is_denied(&it.link));
             let gone = denied.chain(view.read_from(&deny.withdrawn())?);
             changes.extend(gone.map(|item| Change::Put(item, State::TakenDown)));
-            let paths = Vec::from_iter(closed.iter().map(|it| it.path.clone()));
             for item in closed {
                 changes.extend([
                     Change::Remove(item.path.clone()),
@@ -123,7 +122,7 @@ impl Follower {
                 index.commit(changes, &link)?;
             }
             index.look_again(edition)?;
-            index.erase(&chunks, &paths)
+            if chunks.is_empty() { Ok(()) } else { index.erase() }
         })
         .await?;
         self.erased = edition;
@@ -330,7 +329,7 @@ mod tests {
     async fn equal_hits_have_one_order_however_they_were_read() {
         let link = Memory::new(1 << 16).save_folder([]);
         let hits = |numbers: Vec<u8>| {
-            let index = Index::in_memory().unwrap();
+            let index = Index::in_memory("").unwrap();
             let cards = numbers.iter().map(|it| new_item(format!("card {it}"), link.clone()));
             index.commit(cards.collect(), &link).unwrap();
             let view = index.view();
@@ -372,7 +371,7 @@ mod tests {
 
         let feed = Feed::new(memory.reader(), Arc::default(), Budget::new(64).into());
         for batches in 0..5 {
-            let index = Arc::new(Index::in_memory().unwrap());
+            let index = Arc::new(Index::in_memory("").unwrap());
             let mut follower =
                 Follower { index: index.clone(), home: None, most_bytes: u64::MAX, erased: None };
             follower.follow(&feed, &old, Instant::now()).await.unwrap();

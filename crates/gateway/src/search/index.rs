@@ -14,14 +14,14 @@ use sectionstore_protocol::{Address, Hash};
 use tantivy::collector::{Count, DocSetCollector, TopDocs};
 use tantivy::merge_policy::NoMergePolicy;
 use tantivy::query::{
-    AllQuery, BooleanQuery, ConstScoreQuery, DisjunctionMaxQuery, Occur, PhraseQuery, Query,
-    RangeQuery, TermQuery, TermSetQuery,
+    BooleanQuery, ConstScoreQuery, DisjunctionMaxQuery, Occur, PhraseQuery, Query, RangeQuery,
+    TermQuery, TermSetQuery,
 };
 use tantivy::schema::{FAST, Field, INDEXED, IndexRecordOption, STORED, Schema, TEXT, Value};
 use tantivy::snippet::SnippetGenerator;
 use tantivy::{
-    DocAddress, DocId, DocSet, IndexWriter, ReloadPolicy, Result, Score, Searcher, SegmentReader,
-    TERMINATED, TantivyDocument, Term,
+    DocAddress, DocId, IndexWriter, ReloadPolicy, Result, Score, Searcher, SegmentReader,
+    TantivyDocument, Term,
 };
 use tracing::warn;
 
@@ -104,6 +104,8 @@ pub(super) struct View {
     index: tantivy::Index,
     /// None for an index in memory.
     folder: Option<Checked>,
+    /// What [`PATH`] has before each item's own path, so that a phrase can run from one into the other.
+    top: Arc<str>,
     searcher: Searcher,
     held: Arc<Held>,
     pub link: Option<Link>,
@@ -112,20 +114,21 @@ pub(super) struct View {
 }
 
 impl Index {
-    pub fn in_memory() -> Result<Self> {
-        Self::new(tantivy::Index::create_in_ram(schema()), None)
+    /// For a tree that lies at the path `top`.
+    pub fn in_memory(top: &str) -> Result<Self> {
+        Self::new(tantivy::Index::create_in_ram(schema()), None, top)
     }
 
     /// It fails if what is in `dir` is damaged, or of another format.
     pub fn open(dir: &Path) -> Result<Self> {
         std::fs::create_dir_all(dir)?;
         let folder = Checked::open(dir)?;
-        Self::new(tantivy::Index::open_or_create(folder.clone(), schema())?, Some(folder))
+        Self::new(tantivy::Index::open_or_create(folder.clone(), schema())?, Some(folder), "")
     }
 
-    fn new(index: tantivy::Index, folder: Option<Checked>) -> Result<Self> {
+    fn new(index: tantivy::Index, folder: Option<Checked>, top: &str) -> Result<Self> {
         index.tokenizers().register("default", words::analyzer());
-        Ok(Self(View::of(index, folder, None)?.into()))
+        Ok(Self(View::of(index, folder, format!("{top}/").into(), None)?.into()))
     }
 
     pub fn view(&self) -> View {
@@ -142,7 +145,7 @@ impl Index {
 
     /// Makes all `changes` or none. The items then add up to `link`.
     pub fn commit(&self, changes: Vec<Change>, link: &Link) -> Result<()> {
-        let mut writer = self.writer()?;
+        let (mut writer, top) = (self.writer()?, self.view().top);
         for change in changes {
             match change {
                 Change::Remove(path) => {
@@ -151,7 +154,7 @@ impl Index {
                 }
                 Change::Put(item, state) => {
                     writer.delete_term(key("at", &item.path));
-                    writer.add_document(document(&item, state))?;
+                    writer.add_document(document(&top, &item, state))?;
                 }
             }
         }
@@ -164,45 +167,26 @@ impl Index {
         self.look_again(self.view().obeyed)
     }
 
-    /// Writes anew the segments that still have deleted items from `chunks`, or from under `folders`.
-    pub fn erase(&self, chunks: &[Address], folders: &[String]) -> Result<()> {
-        let keys = chunks.iter().flat_map(|it| [key("chunk", it), key("top", it)]);
-        let keys = Vec::from_iter(keys.chain(folders.iter().map(|it| key("under", it))));
+    /// Writes anew each segment that still has deleted items. Any of them may have lain in what is taken down now.
+    pub fn erase(&self) -> Result<()> {
         let view = self.view();
         for segment in view.searcher.segment_readers().iter().filter(|it| it.has_deletes()) {
-            if has_deleted(segment, &keys)? {
-                let mut writer = self.writer()?;
-                writer.set_merge_policy(Box::new(NoMergePolicy));
-                writer.merge(&[segment.segment_id()]).wait()?;
-                writer.garbage_collect_files().wait()?;
-                writer.wait_merging_threads()?;
-                self.look_again(view.obeyed)?;
-            }
+            let mut writer = self.writer()?;
+            writer.set_merge_policy(Box::new(NoMergePolicy));
+            writer.merge(&[segment.segment_id()]).wait()?;
+            writer.garbage_collect_files().wait()?;
+            writer.wait_merging_threads()?;
+            self.look_again(view.obeyed)?;
         }
         Ok(())
     }
 
     /// Has [`Self::view`] give the last commit, which has `obeyed` that edition.
     pub fn look_again(&self, obeyed: Option<u64>) -> Result<()> {
-        let View { index, folder, .. } = self.view();
-        self.replace(&Self(View::of(index, folder, obeyed)?.into()));
+        let View { index, folder, top, .. } = self.view();
+        self.replace(&Self(View::of(index, folder, top, obeyed)?.into()));
         Ok(())
     }
-}
-
-/// Whether an item with one of `keys` is deleted, and still in `segment`.
-fn has_deleted(segment: &SegmentReader, keys: &[Term]) -> Result<bool> {
-    let known = segment.inverted_index(KEY)?;
-    for key in keys {
-        let Some(mut items) = known.read_postings(key, IndexRecordOption::Basic)? else { continue };
-        while items.doc() != TERMINATED {
-            if segment.is_deleted(items.doc()) {
-                return Ok(true);
-            }
-            items.advance();
-        }
-    }
-    Ok(false)
 }
 
 fn key(kind: &'static str, what: &(impl serde::Serialize + ?Sized)) -> Term {
@@ -213,9 +197,9 @@ fn folders_above(path: &str) -> impl Iterator<Item = &str> {
     path.match_indices('/').map(|(at, _)| &path[..at]).chain([""])
 }
 
-fn document(Item { path, link, after }: &Item, state: State) -> TantivyDocument {
+fn document(top: &str, Item { path, link, after }: &Item, state: State) -> TantivyDocument {
     let (mut document, mut keys) = (TantivyDocument::new(), vec![key("at", path)]);
-    document.add_text(PATH, path);
+    document.add_text(PATH, format!("{top}{path}"));
     document.add_text(LINK, link.to_string());
     document.add_text(AFTER, after);
     let tie = Hash::of("tie", path).0;
@@ -290,20 +274,17 @@ fn anywhere(words: &[String]) -> Box<dyn Query> {
     Box::new(BooleanQuery::union(vec![Box::new(text), phrase(PATH, words)]))
 }
 
-/// Without `phrases`, that is every item but the top.
 fn with_all(phrases: &[Vec<String>]) -> Box<dyn Query> {
-    if phrases.is_empty() {
-        let top = Box::new(TermQuery::new(key("at", ""), IndexRecordOption::Basic));
-        return Box::new(BooleanQuery::new(vec![
-            (Occur::Must, Box::new(AllQuery)),
-            (Occur::MustNot, top),
-        ]));
-    }
     Box::new(BooleanQuery::intersection(phrases.iter().map(|it| anywhere(it)).collect()))
 }
 
 impl View {
-    fn of(index: tantivy::Index, folder: Option<Checked>, obeyed: Option<u64>) -> Result<Self> {
+    fn of(
+        index: tantivy::Index,
+        folder: Option<Checked>,
+        top: Arc<str>,
+        obeyed: Option<u64>,
+    ) -> Result<Self> {
         let open = || -> Result<Searcher> {
             let reader = index.reader_builder().reload_policy(ReloadPolicy::Manual);
             // A block is as long as the longest text, so none is kept.
@@ -318,7 +299,7 @@ impl View {
         let (searcher, held) =
             folder.as_ref().map_or_else(|| (open(), Held::default()), |it| it.holding(open));
         let link = index.load_metas()?.payload.and_then(|link| link.parse().ok());
-        Ok(Self { index, folder, searcher: searcher?, held: held.into(), link, obeyed })
+        Ok(Self { index, folder, top, searcher: searcher?, held: held.into(), link, obeyed })
     }
 
     /// Whether it may be used. Damage may have come at any time, so ask before each use.
@@ -336,7 +317,8 @@ impl View {
         let document: TantivyDocument = self.searcher.doc(at)?;
         let get = |field| document.get_first(field).and_then(|it| it.as_str()).unwrap_or_default();
         let link = get(LINK).parse().map_err(std::io::Error::other)?;
-        Ok((Item { path: get(PATH).into(), link, after: get(AFTER).into() }, get(WORDS).into()))
+        let path = get(PATH).strip_prefix(&*self.top).unwrap_or_default();
+        Ok((Item { path: path.into(), link, after: get(AFTER).into() }, get(WORDS).into()))
     }
 
     fn items(&self, found: impl IntoIterator<Item = DocAddress>) -> Result<Vec<Item>> {

@@ -70,7 +70,8 @@ pub(crate) struct Search {
     network: Hash,
     dir: Option<PathBuf>,
     lasting: Mutex<HashMap<Root, Arc<OnceCell<Arc<Tree>>>>>,
-    passing: Cache<FolderLink, Arc<Tree>>,
+    /// By the folder and its path, whose words count among those of its files.
+    passing: Cache<(FolderLink, String), Arc<Tree>>,
     /// Anyone can ask for a passing index, so only so many are made at once.
     passing_places: Arc<Semaphore>,
     turns: Arc<Semaphore>,
@@ -131,7 +132,7 @@ impl Search {
         &self,
         (place, name): (&Location, Option<&Name>),
         (folder, reader): (FolderLink, &Reader),
-        mut phrases: Phrases,
+        phrases: Phrases,
     ) -> Result<Candidates, Problem> {
         let link = Link::Folder(folder);
         let has_folder = async |root: Option<Link>| match root {
@@ -157,11 +158,7 @@ impl Search {
                 let view = tree.index.view();
                 (view.clone(), place.path.clone(), has_folder(view.link).await)
             }
-            _ if is_small => {
-                // The paths in this index begin at the folder.
-                phrases.drop_those_in(&place.path);
-                (self.passing(folder).await?, String::new(), true)
-            }
+            _ if is_small => (self.passing(folder, &place.path).await?, String::new(), true),
             _ => {
                 return Err(Problem::Limit(format!(
                     "a folder of over {} items can be searched only under a name: search the folders in it",
@@ -221,7 +218,7 @@ impl Search {
             let passing = self
                 .passing
                 .iter()
-                .map(|(folder, tree)| (tree, Link::Folder(folder), Duration::ZERO));
+                .map(|((folder, _), tree)| (tree, Link::Folder(folder), Duration::ZERO));
             for (tree, link, stint) in lasting.chain(passing) {
                 if let Ok(follower) = tree.follower.clone().try_lock_owned() {
                     self.follow(tree, follower, (link, stint), None);
@@ -258,9 +255,10 @@ impl Search {
         tokio::spawn(open).await.map_err(|_| Error::Closed)?
     }
 
-    async fn passing(&self, folder: FolderLink) -> Result<View, Problem> {
-        let new = blocking(|| Ok(Tree::new(Index::in_memory()?, PASSING.1, None)));
-        let tree = self.passing.get_or_insert_async(&folder, new).await?;
+    async fn passing(&self, folder: FolderLink, path: &str) -> Result<View, Problem> {
+        let (key, path) = ((folder, path.to_owned()), path.to_owned());
+        let new = blocking(move || Ok(Tree::new(Index::in_memory(&path)?, PASSING.1, None)));
+        let tree = self.passing.get_or_insert_async(&key, new).await?;
         if !self.has_read(&tree, "").await? {
             self.await_follower(&tree, Link::Folder(folder), Some(&self.passing_places)).await?;
         }

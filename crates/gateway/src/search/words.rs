@@ -34,13 +34,6 @@ impl Phrases {
         }
     }
 
-    /// Leaves out those that `text` has.
-    pub(super) fn drop_those_in(&mut self, text: &str) {
-        let mut words = Vec::new();
-        analyzer().token_stream(text).process(&mut |word| words.push(word.text.clone()));
-        self.0.retain(|phrase| !words.windows(phrase.len()).any(|it| it == phrase));
-    }
-
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

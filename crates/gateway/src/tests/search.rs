@@ -336,6 +336,34 @@ async fn the_names_in_a_withdrawn_folder_leave_the_disk() {
 }
 
 #[tokio::test]
+async fn the_name_of_an_empty_file_leaves_the_disk_although_it_left_its_folder_before_the_withdrawal()
+ {
+    let (dir, memory) = (tempfile::tempdir().unwrap(), Memory::new(CHUNK));
+    let site = Site::indexing_in(dir.path(), memory.clone()).await;
+    let files = [("card.txt", "Aldous"), ("other.tif", "1"), ("box/Xqzvkjw.tif", "")];
+    let mut links = Vec::new();
+    for count in [3, 2] {
+        let mut files = files[..count].to_vec();
+        // It keeps the segment that has the name from being dropped whole.
+        files.push(("stays/kept.tif", "2"));
+        links.push(site.folder(&files).await);
+        assert_eq!(site.paths(&site.rolls(&links[links.len() - 1]), "tif").await.len(), count);
+    }
+    let has = |file| fs::read(file).is_ok_and(|it| it.windows(6).any(|it| it == b"qzvkjw"));
+    let is_on_disk = || files_under(dir.path()).into_iter().any(has);
+    assert!(is_on_disk());
+    let search = site.shared.search.clone();
+    let _tending =
+        AbortOnDropHandle::new(tokio::spawn(async move { search.keep_current(true).await }));
+    site.withdraw([memory.reader().resolve(&links[0], "box").await.unwrap().top()[0]]);
+    let began = Instant::now();
+    while is_on_disk() {
+        assert!(began.elapsed().as_secs() < 120, "the name stays");
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test]
 async fn a_file_is_found_once_and_by_its_own_path_when_its_accents_are_stored_otherwise() {
     let site = Site::new(8, 64).await;
     let (mac, linux) = ("Mu\u{308}ller/a.txt", "M\u{fc}ller/a.txt");

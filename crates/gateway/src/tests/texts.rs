@@ -330,7 +330,7 @@ async fn a_folders_name_counts_among_its_files_words_also_once_a_later_version_h
     let files = [("Old Whitby/1881/7.txt", "Anna Smith"), ("Old Whitby/1881/8.txt", "Jones")];
     let cited = site.rolls(&site.folder(&files[..1]).await) + "Old%20Whitby/1881/";
     for _ in 0..2 {
-        for words in ["smith whitby", "\"old whitby\" 1881"] {
+        for words in ["smith whitby", "\"old whitby\" 1881", "\"whitby 1881 7\""] {
             assert_eq!(site.paths(&cited, words).await, ["7.txt"], "{words}");
         }
         assert_eq!(site.paths(&cited, "smith \"whitby old\"").await, [""; 0]);
@@ -346,6 +346,7 @@ async fn a_text_whose_first_accent_comes_late_is_not_labelled_with_a_wrong_encod
         (78_000, old, "text/csv; charset=windows-1252"),
         (78_000, new, "text/csv; charset=utf-8"),
         (78_000, b"", "text/csv; charset=utf-8"),
+        (78_000, b"caf\xe9", "text/csv; charset=windows-1252"),
         // The accent is the last byte of a piece.
         (65_535, b"\xe9t\xe9 dernier\n", "text/csv; charset=windows-1252"),
         (65_535, "été dernier\n".as_bytes(), "text/csv; charset=utf-8"),
@@ -379,12 +380,13 @@ async fn a_text_names_no_encoding_while_the_part_that_may_show_it_is_unavailable
 }
 
 #[tokio::test]
-#[should_panic(expected = "it is labelled UTF-8")]
 async fn a_text_whose_only_accent_is_its_last_byte_is_not_labelled_with_a_wrong_encoding() {
     let site = Site::new(8, 64).await;
     let url = format!("/a/{}/a.csv", site.folder(&[("a.csv", b"caf\xe9")]).await);
     let answer = site.get(&url, &[]).await;
     assert!(!header(&answer, "content-type").contains("utf-8"), "it is labelled UTF-8");
+    assert!(text(site.get(&format!("{url}?view"), &[]).await).await.contains("café"));
+    finds_all(&[("a.txt", &b"caf\xe9"[..]), ("cut.txt", b"caf\xc3\xa9 Zo\xc3")], "café").await;
 }
 
 #[tokio::test]

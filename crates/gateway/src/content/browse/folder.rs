@@ -136,7 +136,7 @@ pub(super) async fn page(
     let lasting = url(&Reference::new(visit.lasting_root(), &visit.place.path).url());
     let main = html! {
         h1 { bdi { (visit.name()) } }
-        @if let Some(text) = introduction { (paragraphs(&media::decode(&text))) }
+        @if let Some(text) = introduction { (paragraphs(&media::decode(&text, true))) }
         (hits::form(&here, ""))
         div .bar {
             p #count { (count(&window, &asked.q, &here)) }

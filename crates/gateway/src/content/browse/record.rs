@@ -200,7 +200,7 @@ fn other(mime: &str, url: &str, name: &str, start: &[u8], file: &FileLink) -> Ma
         } @else if mime.starts_with("video/") {
             video controls preload="metadata" src=(url) aria-label=(name) {}
         } @else if is_text(mime) {
-            pre dir="auto" { "\n" (media::decode(start)) }
+            pre dir="auto" { "\n" (media::decode(start, start.len() as u64 == file.bytes())) }
             @if (start.len() as u64) < file.bytes() {
                 p { "This is its beginning. " a href=(url) { "Open the whole text" } }
             }

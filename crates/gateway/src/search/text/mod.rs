@@ -144,7 +144,7 @@ impl Format {
     }
 
     pub fn words(self, file: &[u8]) -> Words {
-        let [likely, other] = media::encodings(file);
+        let [likely, other] = media::encodings(file, true);
         let mut words = self.read(&likely.decode(file).0);
         words.unsure = media::is_guessed(file, likely)
             .then(|| unsure::words(self, file, other == encoding_rs::UTF_8));
