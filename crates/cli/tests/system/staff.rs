@@ -112,7 +112,8 @@ fn serve_behind_https(guide: &mut Guide, office: &Machine, server: &Machine) -> 
 
     let here = server.shell.path("").display().to_string();
     guide.fill("/etc/ssl/archive/", &here);
-    let site = guide.fenced("nginx");
+    // Many staff turn this on.
+    let site = guide.fenced("nginx").replace("listen 443 ssl;", "listen 443 ssl http2;");
     server
         .shell
         .write("nginx.conf", format!("pid pid; events {{}} http {{ access_log off; {site} }}"));
@@ -135,6 +136,14 @@ fn serve_behind_https(guide: &mut Guide, office: &Machine, server: &Machine) -> 
     })?;
     office.run(&format!("{list}page | cmp - scans/page"))?;
     office.run(&format!("{list}private"))?;
+    // A browser asks for all images of a page at once. A stopped gateway makes sure that the requests overlap.
+    gateway.signal(Signal::STOP)?;
+    let images = "curl -s --http2 --parallel --parallel-max 100 --max-time 3 -o 'image-#1' -w '%{http_code}\\n'";
+    let answers = office.run(&format!(
+        "{images} 'https://archive.example/c/archive/page?[1-100]' | sort -u || true"
+    ));
+    gateway.signal(Signal::CONT)?;
+    assert_eq!(answers?, "000", "nginx has refused none");
 
     let mut aged: Ticket = office.run("cat ticket")?.parse()?;
     // No node has this key, so only the contact can show the way.

@@ -18,6 +18,51 @@ pub(crate) const PICTURES: [&str; 7] = [
     "image/svg+xml",
     "image/bmp",
 ];
+/// The films and the sound that browsers play, in the order in which they stand in for others.
+const FILMS: [&str; 2] = ["video/mp4", "video/webm"];
+const SOUNDS: [&str; 7] =
+    ["audio/mpeg", "audio/mp4", "audio/ogg", "audio/webm", "audio/aac", "audio/flac", "audio/wav"];
+/// Types that our libraries give, each with the one that is registered for its format. `audio/wav` is not
+/// registered, but the web's standards use it, and browsers do not know `audio/vnd.wave`.
+const REGISTERED: [(&str, &str); 25] = [
+    ("application/font-sfnt", "font/otf"),
+    ("application/font-woff", "font/woff"),
+    ("application/javascript", "text/javascript"),
+    ("application/step", "model/step"),
+    ("application/vnd.ms-pki.stl", "model/stl"),
+    ("application/x-rar-compressed", "application/vnd.rar"),
+    ("application/x-shockwave-flash", "application/vnd.adobe.flash.movie"),
+    ("application/x-sql", "application/sql"),
+    ("application/x-troff", "text/troff"),
+    ("application/x-xliff+xml", "application/xliff+xml"),
+    ("audio/m4a", "audio/mp4"),
+    ("audio/m4b", "audio/mp4"),
+    ("audio/m4p", "audio/mp4"),
+    ("audio/opus", "audio/ogg"),
+    ("audio/x-flac", "audio/flac"),
+    ("audio/x-matroska", "audio/matroska"),
+    ("audio/x-wav", "audio/wav"),
+    ("image/x-icon", "image/vnd.microsoft.icon"),
+    ("text/mathml", "application/mathml+xml"),
+    ("text/x-vcard", "text/vcard"),
+    ("text/x-yaml", "application/yaml"),
+    ("video/x-dv", "video/DV"),
+    ("video/x-m4v", "video/mp4"),
+    ("video/x-matroska", "video/matroska"),
+    ("x-world/x-vrml", "model/vrml"),
+];
+/// Extensions with a registered type, for which the library has none, or one that it gives to other formats too.
+const EXTENSIONS: [(&str, &str); 9] = [
+    ("cbr", "application/vnd.comicbook-rar"),
+    ("cbz", "application/vnd.comicbook+zip"),
+    ("dpx", "image/dpx"),
+    ("dwg", "image/vnd.dwg"),
+    ("emf", "image/emf"),
+    ("j2k", "image/j2c"),
+    ("m3u8", "application/vnd.apple.mpegurl"),
+    ("wmf", "image/wmf"),
+    ("zst", "application/zstd"),
+];
 /// Beginnings that no other file has by chance. A `?` is any byte.
 const SIGNATURES: [(&[u8], &str); 12] = [
     (b"\xff\xd8\xff", "image/jpeg"),
@@ -37,7 +82,23 @@ const SIGNATURES: [(&[u8], &str); 12] = [
 
 /// The type that the extension of `path` stands for, if it is a known one.
 pub(crate) fn by_name(path: &str) -> Option<&'static str> {
-    mime_guess::from_path(path).first_raw()
+    let end = std::path::Path::new(path).extension()?.to_str()?;
+    let own = EXTENSIONS.iter().find(|it| it.0.eq_ignore_ascii_case(end)).map(|it| it.1);
+    own.or_else(|| mime_guess::from_ext(end).first_raw().map(registered))
+}
+
+fn registered(mime: &'static str) -> &'static str {
+    REGISTERED.iter().find(|it| it.0 == mime).map_or(mime, |it| it.1)
+}
+
+/// The types that browsers show in place of a file of this one, if it is an image or a recording.
+pub(crate) fn shown_for(mime: &str) -> &'static [&'static str] {
+    match mime.split_once('/') {
+        Some(("image", _)) => &PICTURES,
+        Some(("video", _) | ("application", "mxf")) => &FILMS,
+        Some(("audio", _)) => &SOUNDS,
+        _ => &[],
+    }
 }
 
 /// None unless `name` is an image's. Otherwise it is the lower, the better browsers show that.
@@ -68,7 +129,7 @@ fn guess(start: &[u8]) -> &'static str {
     };
     match infer::get(start).filter(|kind| !is_text || may_be_text(kind)) {
         _ if drawing(start).is_some() => "image/svg+xml",
-        Some(kind) => kind.mime_type(),
+        Some(kind) => registered(kind.mime_type()),
         None if is_text => "text/plain",
         None => "application/octet-stream",
     }

@@ -42,6 +42,12 @@ if (stage) {
   image.onload = draw;
   if (isLoaded()) draw();
 }
+const unplayed = document.getElementById("unplayed"), player = unplayed?.nextElementSibling;
+if (player) {
+  const judge = () => unplayed.hidden = !(player.error || player.readyState > 0 && player.videoWidth === 0);
+  player.onerror = player.onloadedmetadata = player.onresize = judge;
+  judge();
+}
 if (copy) {
   copy.hidden = false;
   // The newer way needs HTTPS.

@@ -310,6 +310,49 @@ async fn a_text_is_shown_with_its_own_letters_however_it_was_saved() {
 }
 
 #[tokio::test]
+async fn a_recording_is_played_in_a_form_that_browsers_know_or_has_a_note() {
+    let files =
+        "film.mkv film.mp3 film.mp4 reel.mxf reel.webm tape.aiff tape.m4a alone.mov alone.mp3";
+    let archive = Archive::new(files.split(' ')).await;
+    for (name, tag, played) in [
+        ("film.mkv", "video", "film.mp4"),
+        ("reel.mxf", "video", "reel.webm"),
+        ("tape.aiff", "audio", "tape.m4a"),
+        ("film.mp3", "audio", "film.mp3"),
+        ("alone.mov", "video", "alone.mov"),
+    ] {
+        let page = archive.page(&format!("{name}?view")).await;
+        assert_eq!(
+            all(&page, &format!("<{tag} controls preload=\"metadata\" src=\""), "\""),
+            [played]
+        );
+        assert_eq!(page.contains("which lies beside it"), name != played, "{name}");
+        assert_eq!(page.contains("Many browsers cannot play"), name == "alone.mov", "{name}");
+    }
+}
+
+#[tokio::test]
+async fn a_file_has_the_registered_type_of_its_format_by_its_name_and_by_its_start() {
+    let site = Site::new(0, 64).await;
+    let files: [(_, &[u8], _); 6] = [
+        ("a.M4A", b"\0", "audio/mp4"),
+        ("a.mkv", b"\0", "video/matroska"),
+        ("a.yaml", b"a: b", "application/yaml"),
+        ("a.j2k", b"\0", "image/j2c"),
+        ("tape", b"fLaC\0\0\0\x22", "audio/flac"),
+        ("wave", b"RIFF\0\0\0\0WAVEfmt ", "audio/wav"),
+    ];
+    let link = site.folder(&files.map(|(name, bytes, _)| (name, bytes))).await;
+    for (name, _, mime) in files {
+        assert_eq!(
+            header(&site.get(&format!("/a/{link}/{name}"), &[]).await, "content-type"),
+            mime
+        );
+    }
+    assert_eq!(site.paths(&format!("/a/{link}/"), "b").await, ["a.yaml"]);
+}
+
+#[tokio::test]
 async fn a_surname_is_no_extension() {
     let archive = Archive::new(["Letter to J.Brown", "Letter to J.Smith"]).await;
     let next = archive.turn("Letter%20to%20J.Brown?view", "next").await;

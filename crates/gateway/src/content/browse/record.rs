@@ -111,10 +111,10 @@ impl Around {
         neighbour.values().min_by_key(rank)
     }
 
-    /// The form that a browser can show, if the record is an image that it cannot.
-    fn picture(&self) -> Option<&FolderEntry> {
+    /// The first form that has one of these `types`, with its type.
+    fn form_among(&self, types: &[&'static str]) -> Option<(&FolderEntry, &'static str)> {
         let find = |mime| self.forms.values().find(|form| media::by_name(&form.name) == Some(mime));
-        PICTURES.into_iter().find_map(find)
+        types.iter().find_map(|mime| Some((find(*mime)?, *mime)))
     }
 }
 
@@ -133,13 +133,13 @@ pub(super) async fn page(visit: &PageRequest<'_>, file: &FileLink) -> Result<Mar
     let to = |near| around.turn_to(name, near).map(|it| format!("{folder}{}", href(it)));
     let beside = url.rsplit_once('/').unwrap_or_default().0;
     let url_of = |form: &FolderEntry| format!("{beside}/{}", escape(&form.name));
-    let stand_in = around.picture().filter(|_| mime.starts_with("image/"));
+    let types = media::shown_for(mime);
     let shown = html! {
-        @if PICTURES.contains(&mime) {
-            (picture(&url, name))
-        } @else if let Some(form) = stand_in {
-            (picture(&url_of(form), name))
-            p { small { "Browsers cannot show this file, so this is " bdi { (form.name) } ", which lies beside it." } }
+        @if types.contains(&mime) {
+            (embedded(mime, &url, name))
+        } @else if let Some((form, mime)) = around.form_among(types) {
+            (embedded(mime, &url_of(form), name))
+            p { small { "Not all browsers can show this file, so this is " bdi { (form.name) } ", which lies beside it." } }
         } @else {
             (other(mime, &url, name, &start, file))
         }
@@ -174,7 +174,30 @@ pub(super) async fn page(visit: &PageRequest<'_>, file: &FileLink) -> Result<Mar
 }
 
 fn is_text(mime: &str) -> bool {
-    mime.starts_with("text/") && mime != "text/html" || mime == "application/json"
+    mime.starts_with("text/") && mime != "text/html"
+        || ["application/json", "application/yaml"].contains(&mime)
+}
+
+/// An image or a recording of a type that browsers show.
+fn embedded(mime: &str, url: &str, name: &str) -> Markup {
+    if PICTURES.contains(&mime) {
+        return picture(url, name);
+    }
+    // The type does not tell the codec, so the script shows the note if the player fails.
+    html! {
+        p #unplayed .note hidden { "This browser cannot play this file, or finds no picture in it. You can download it." }
+        (player(mime, url, name))
+    }
+}
+
+fn player(mime: &str, url: &str, name: &str) -> Markup {
+    html! {
+        @if mime.starts_with("audio/") {
+            audio controls preload="metadata" src=(url) aria-label=(name) {}
+        } @else {
+            video controls preload="metadata" src=(url) aria-label=(name) {}
+        }
+    }
 }
 
 /// Without the script, the link leads to the browser's own zoom.
@@ -195,10 +218,9 @@ fn picture(url: &str, name: &str) -> Markup {
 
 fn other(mime: &str, url: &str, name: &str, start: &[u8], file: &FileLink) -> Markup {
     html! {
-        @if mime.starts_with("audio/") {
-            audio controls preload="metadata" src=(url) aria-label=(name) {}
-        } @else if mime.starts_with("video/") {
-            video controls preload="metadata" src=(url) aria-label=(name) {}
+        @if mime.starts_with("audio/") || mime.starts_with("video/") {
+            p .note { "Many browsers cannot play this kind of file, or play only a part, such as a film's sound. You can download it." }
+            (player(mime, url, name))
         } @else if is_text(mime) {
             pre dir="auto" { "\n" (media::decode(start, start.len() as u64 == file.bytes())) }
             @if (start.len() as u64) < file.bytes() {
