@@ -11,7 +11,7 @@ mod volume;
 
 use std::collections::{BTreeMap, HashMap};
 
-use self::names::{Title, is_among};
+use self::names::{Title, is_among, without_zeros};
 pub use self::names::{is_image, split};
 use self::volume::{Place, Volume, join, parent};
 use crate::{Error, FolderEntry, Link, Reader, spelling};
@@ -143,7 +143,8 @@ impl Reader {
         (folder, names): (&str, &[&str]),
         most_entries: usize,
     ) -> Result<Forms, Error> {
-        Ok(gather(Volume::around(self, (root, folder), true, most_entries).await?, names).await)
+        Ok(gather(Volume::around(self, (root, folder), true, most_entries).await?, names, true)
+            .await)
     }
 
     /// For each of the same files, the images that are surely its scan. There are none if it might have another.
@@ -156,17 +157,18 @@ impl Reader {
         // Only a folder that says that it has texts can have their scans elsewhere.
         let has_texts = folder.split('/').any(|name| Title::of(name).names_a_text);
         let volume = Volume::around(self, (root, folder), has_texts, most_entries).await?;
-        let Forms { of_each, gap, .. } = gather(volume, names).await;
+        let Forms { of_each, gap, .. } = gather(volume, names, false).await;
         let may_lie_apart = has_texts && gap.is_none();
         Ok(of_each.into_iter().zip(names).map(|(it, name)| sure(it, name, may_lie_apart)).collect())
     }
 }
 
-async fn gather(mut volume: Volume<'_>, names: &[&str]) -> Forms {
+async fn gather(mut volume: Volume<'_>, names: &[&str], wants_wholes: bool) -> Forms {
     let names = Vec::from_iter(names.iter().map(|it| Name::of(it)));
     let (stems, volume_name) =
         (Vec::from_iter(names.iter().map(|it| it.stem)), volume.names.last().cloned());
-    let mut by_key = HashMap::<_, Vec<_>>::new();
+    let has_unnumbered = names.iter().any(|it| it.title.numbers().next().is_none());
+    let mut by_key = HashMap::<String, Vec<_>>::new();
     (0..names.len()).for_each(|at| by_key.entry(names[at].key()).or_default().push(at));
     let mut forms = Forms { of_each: vec![Vec::new(); names.len()], ..Forms::default() };
     while let Some((folder, place)) = volume.next() {
@@ -174,10 +176,21 @@ async fn gather(mut volume: Volume<'_>, names: &[&str]) -> Forms {
         let (mut found, mut series) = (BTreeMap::new(), HashMap::<_, usize>::new());
         let mut wholes = HashMap::<_, Vec<_>>::new();
         let each = |FolderEntry { name, link }| {
-            let (other, path) = (Name::of(&name), || join(&folder.path, &name));
-            if other.title.numbers().next().is_some() {
-                *series.entry(other.kind.clone()).or_default() += 1;
+            let (start, end) = name.rsplit_once('.').unwrap_or((&name, ""));
+            if start.contains(|c: char| c.is_ascii_digit()) {
+                *series.entry(end.to_ascii_lowercase()).or_default() += 1;
             }
+            // Taking a name apart costs far more than listing it.
+            let mut numbers = name.split(|c: char| !c.is_ascii_digit()).filter(|it| !it.is_empty());
+            let may_be_whole =
+                wants_wholes && (is_among(BOUND, end) || is_among(DESCRIPTIONS, end));
+            if !(has_unnumbered
+                || may_be_whole
+                || numbers.any(|it| by_key.contains_key(without_zeros(it))))
+            {
+                return;
+            }
+            let (other, path) = (Name::of(&name), || join(&folder.path, &name));
             for at in by_key.get(&other.key()).into_iter().flatten() {
                 if let Some(kinship) = names[*at].kinship(&other, place)
                     && (kinship == Kinship::Beside || found.len() < MOST_FORMS * names.len())
@@ -188,7 +201,7 @@ async fn gather(mut volume: Volume<'_>, names: &[&str]) -> Forms {
                     found.insert((*at, name.clone()), (form, other.kind.clone()));
                 }
             }
-            if other.may_hold(&names, place, volume_name.as_ref()) {
+            if may_be_whole && other.may_hold(&names, place, volume_name.as_ref()) {
                 let parts = wholes.entry((other.title.pattern(), other.kind)).or_default();
                 parts.extend((parts.len() <= MOST_PARTS).then(|| (path(), link)));
             }

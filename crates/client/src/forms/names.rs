@@ -70,8 +70,7 @@ impl Title {
 
     fn add(&mut self, word: &str) {
         if is_number(word) {
-            let zeros = word.len() - word.trim_start_matches('0').len().max(1);
-            return self.words.push(word[zeros..].into());
+            return self.words.push(without_zeros(word).into());
         }
         let [text, thumbnail, other] =
             [TEXTS, THUMBNAILS, OTHER_FORMS].map(|it| is_among(it, word));
@@ -107,4 +106,8 @@ impl Title {
 
 fn is_number(word: &str) -> bool {
     word.starts_with(|c: char| c.is_ascii_digit())
+}
+
+pub(super) fn without_zeros(number: &str) -> &str {
+    &number[number.len() - number.trim_start_matches('0').len().max(1)..]
 }
