@@ -26,3 +26,13 @@ A text in a folder of texts gets a scan if every image among its candidates is l
 - Folders are listed, where a stem was looked up before. A page lists 40,000 entries around a folder at most. Beyond that it pairs only within the folder, and a citation says that it has not compared all.
 - If scans are numbered from 0 and texts from 1, the names themselves are wrong, and no rule on names can see it. Only a stated table of sheets could.
 - More than 16 folders side by side are taken for volumes, and only those that are named for a form are looked into.
+
+Times of a warm gateway on a very busy machine, from four or five requests each, so only their size counts:
+
+| | 0.5.0 | every name taken apart | only names with a hit's number |
+|---|---|---|---|
+| 50 hits in a volume of 2,000 sheets in three folders | 27 to 64 ms | 37 to 46 ms | 36 to 52 ms |
+| 50 hits in one folder of 30,000 texts | 9 to 17 ms | 166 to 216 ms | 79 to 114 ms |
+| an earlier version's page of a sheet in that volume | 4 to 11 ms | 52 to 64 ms | 33 to 37 ms |
+
+So the last two are slower than before. Keeping a folder's parsed names, as its sorted entries are kept, should win most of that back, and was not tried.
