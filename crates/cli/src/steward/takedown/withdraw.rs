@@ -162,15 +162,7 @@ impl Withdraw {
 
         let mut text =
             Vec::from_iter(new.iter().map(|at| effect(&withdrawals.all[*at], &cover.lines[*at])));
-        text.extend(undone.iter().map(|undone| {
-            let (number, stay) = (undone.number, undone.withdrawn.intersection(&after).count());
-            format!(
-                "Undoing withdrawal {number} ({}) gives back {}. Other withdrawals cover {stay}, and {} are purged.",
-                undone.what,
-                count(recorded.difference(&after).filter(|c| !takedowns.is_purged(c)).count(), "chunk"),
-                undone.under(&takedowns).purged.len()
-            )
-        }));
+        text.extend(undone.iter().map(|it| effect_of_undo(it, (&recorded, &after), &takedowns)));
         text.push(format!("In all, {} will be withdrawn.", count(after.len(), "chunk")));
         let shown = new.iter().map(|at| withdrawals.all[*at].describe(cover.lines[*at].spared));
         let warnings = new.iter().flat_map(|at| warnings(&withdrawals.all[*at], &cover.lines[*at]));
@@ -442,6 +434,21 @@ async fn warn_of_what_stays(client: &Client, grant: &ledger::Issued) -> Result<(
         }
     }
     Ok(())
+}
+
+/// The chunks that are `recorded` as withdrawn become those `after`.
+fn effect_of_undo(
+    undone: &Withdrawal,
+    (recorded, after): (&BTreeSet<Address>, &BTreeSet<Address>),
+    takedowns: &Takedowns,
+) -> String {
+    let (number, stay) = (undone.number, undone.withdrawn.intersection(after).count());
+    format!(
+        "Undoing withdrawal {number} ({}) gives back {}. Other withdrawals cover {stay}, and {} are purged.",
+        undone.what,
+        count(recorded.difference(after).filter(|c| !takedowns.is_purged(c)).count(), "chunk"),
+        undone.under(takedowns).purged.len()
+    )
 }
 
 fn effect(withdrawal: &Withdrawal, outcome: &LineOutcome) -> String {
