@@ -655,6 +655,13 @@ impl ChunkSource for Client {
         self.network.params().chunk_bytes()
     }
 
+    fn taken_down(&self) -> BoxFuture<'_, Result<crate::IsTakenDown, Error>> {
+        Box::pin(async {
+            let now = self.fresh_takedowns().await?;
+            Ok(Arc::new(move |chunk: &Address| now.of(chunk).is_some()) as crate::IsTakenDown)
+        })
+    }
+
     fn delay(&self) -> Option<Duration> {
         Some(Duration::from_micros(self.delay_micros.load(Relaxed)))
     }

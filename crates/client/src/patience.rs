@@ -28,7 +28,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::audit::Nodes;
 use crate::sync::lock;
-use crate::{ChunkSource, Client, Error, Reader};
+use crate::{ChunkSource, Client, Error, IsTakenDown, Reader};
 
 /// As long as a `put` waits. A router restarts in a fraction of this time.
 pub const PATIENCE: Duration = Duration::from_secs(600);
@@ -339,6 +339,23 @@ impl<S: Sections> Patient<S> {
 impl<S: Sections> ChunkSource for Patient<S> {
     fn chunk_bytes(&self) -> usize {
         self.source.chunk_bytes()
+    }
+
+    fn taken_down(&self) -> BoxFuture<'_, Result<IsTakenDown, Error>> {
+        Box::pin(async {
+            let (began, anywhere) = (Instant::now(), Address([0; 32]));
+            loop {
+                match self.source.taken_down().await {
+                    Err(Error::UnknownTakedowns | Error::Lookup(_))
+                        if began.elapsed() < self.patience.limit
+                            && self.sections.is_in_touch(anywhere).await =>
+                    {
+                        sleep(PAUSE).await;
+                    }
+                    known => return known,
+                }
+            }
+        })
     }
 
     fn read(

@@ -63,11 +63,14 @@ pub trait ChunkSource: Send + Sync {
         Vec::new()
     }
 
-    /// Fails if a file with this chunk must not count as fetched, although it is on the disk already.
-    fn may_keep(&self, _address: Address) -> Result<(), Error> {
-        Ok(())
+    /// What is taken down now. A file with such a chunk does not count as fetched, although it is on the disk already.
+    fn taken_down(&self) -> BoxFuture<'_, Result<IsTakenDown, Error>> {
+        Box::pin(async { Ok(Arc::new(|_: &Address| false) as IsTakenDown) })
     }
 }
+
+/// Says whether a chunk is withdrawn or purged.
+pub type IsTakenDown = Arc<dyn Fn(&Address) -> bool + Send + Sync>;
 
 /// Turns links into files and folders.
 #[derive(Clone)]
@@ -404,6 +407,10 @@ impl<F: Fn(Address) -> Result<(), Error> + Send + Sync> ChunkSource for Filtered
 
     fn unsaved(&self) -> Vec<Bytes> {
         self.0.unsaved()
+    }
+
+    fn taken_down(&self) -> BoxFuture<'_, Result<IsTakenDown, Error>> {
+        self.0.taken_down()
     }
 
     fn read(

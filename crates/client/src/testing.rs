@@ -30,6 +30,8 @@ pub struct State {
     pub chunks: BTreeMap<Address, Bytes>,
     /// The chunks that can be neither read nor written.
     pub unavailable: BTreeSet<Address>,
+    /// The chunks that are withdrawn.
+    pub taken_down: BTreeSet<Address>,
     /// A section, one of four, in which writes wait for a minute and then fail with this error.
     pub stalled: Option<(Prefix, WriteError)>,
     /// How long each read and write takes.
@@ -195,7 +197,9 @@ impl ChunkSource for Memory {
             self.state().reads += 1;
             self.round_trip().await;
             let mut state = self.state();
-            if state.unavailable.contains(&address) {
+            if state.taken_down.contains(&address) {
+                return Err(Error::TakenDown(address));
+            } else if state.unavailable.contains(&address) {
                 return Err(Error::Unavailable(address));
             }
             let chunk = state.chunks.get(&address).ok_or(Error::Unavailable(address))?;
@@ -204,6 +208,11 @@ impl ChunkSource for Memory {
             state.read_bytes += bytes.len();
             Ok(bytes)
         })
+    }
+
+    fn taken_down(&self) -> BoxFuture<'_, Result<crate::IsTakenDown, Error>> {
+        let now = self.state().taken_down.clone();
+        Box::pin(async { Ok(Arc::new(move |chunk: &Address| now.contains(chunk)) as _) })
     }
 }
 

@@ -387,3 +387,44 @@ fn the_question_for_the_takedowns_outlasts_silence_once_a_node_has_answered() ->
         Ok(())
     })
 }
+
+#[test]
+fn a_repeated_get_names_what_has_been_withdrawn_or_removed_since() -> Result<()> {
+    let network = start("--nodes 5 --elders 4 --gateways 0 --chunk-kib 1");
+    let shell = Shell::of(&network);
+    shell.script("mkdir -p vol/in; echo open > vol/open; echo short > vol/in/short")?;
+    shell.write("vol/long", random(9000));
+    for line in
+        ["put vol --into sample/vol", "get sample/vol -o copy", "get sample/vol/long -o one"]
+    {
+        shell.run(line)?;
+    }
+    let steward = network.dir().join("steward");
+    for path in ["long", "in/short"] {
+        shell.run(&format!(
+            "steward withdraw sample/vol/{path} --yes --dir {}",
+            steward.display()
+        ))?;
+    }
+    let fails = |line| shell.script(&format!("! sectionstore get {line} 2>&1"));
+    let said = wait_for("both withdrawals", || {
+        let said = fails("sample/vol -o copy")?;
+        said.contains("and 1 more").then_some(said).context("not yet")
+    })?;
+    for path in ["copy/long", "copy/in/short"] {
+        assert!(
+            said.contains(&format!("{path}\"; what was there before is still there")),
+            "{said}"
+        );
+    }
+    assert!(wait_for("a refusal", || fails("sample/vol/long -o one"))?.contains("taken down"));
+
+    shell.run("rm sample/vol/long --yes")?;
+    shell.run("rm sample/vol/in/short --yes")?;
+    let said = shell.script("sectionstore get sample/vol -o copy 2>&1")?;
+    for part in ["copy/long", "copy/in/short", "verified, beside 2 other items"] {
+        assert!(said.contains(part), "{said}");
+    }
+    assert_eq!(fs::read(shell.path("copy/long"))?, random(9000));
+    Ok(())
+}

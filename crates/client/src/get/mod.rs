@@ -12,6 +12,7 @@
 
 pub(crate) mod half_file;
 mod names;
+mod others;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -24,7 +25,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use futures_util::TryStreamExt;
 use sectionstore_os::FileExt;
 use sectionstore_os::names::to_disk;
-use sectionstore_protocol::Hash;
+use sectionstore_protocol::{Address, Hash};
 use tokio::sync::OnceCell;
 
 use self::half_file::{
@@ -41,7 +42,8 @@ use crate::reader::walk;
 use crate::sync::lock;
 use crate::window::Window;
 use crate::{
-    Error, FileLink, Flaw, FolderEntry, FolderLink, Link, Reader, TransferProgress, scan, spelling,
+    Error, FileLink, Flaw, FolderEntry, FolderLink, IsTakenDown, Link, Reader, TransferProgress,
+    scan, spelling,
 };
 
 /// The disk that an entry is reckoned to take at least, as an empty folder takes a block.
@@ -75,7 +77,8 @@ impl Reader {
     /// is renamed, so that it gets no twin.
     ///
     /// In a folder it goes on past whatever it cannot fetch or write, and then fails with
-    /// [`Error::Incomplete`], or with [`Error::PartlyTakenDown`] if takedowns are the only cause. A
+    /// [`Error::Incomplete`], or with [`Error::PartlyTakenDown`] if takedowns are the only cause. What is taken
+    /// down counts as left out even if the target has it already, and it stays there. A
     /// [patient reader](crate::Client::patient_reader) also outlasts an outage.
     ///
     /// A few chunks can stand for millions of files, so look at [`Link::entries`] before fetching a
@@ -123,6 +126,7 @@ impl Reader {
             failed_jobs: AtomicU64::new(0),
             leftovers: Mutex::default(),
             has_sign: OnceCell::new(),
+            taken_down: OnceCell::new(),
         };
         // A link that leads nowhere should leave nothing behind.
         if let Link::Folder(folder) = link {
@@ -254,6 +258,8 @@ struct Get<'a> {
     /// The half files that were there before, or are left out. Those that this run does not finish are removed.
     leftovers: Mutex<BTreeSet<PathBuf>>,
     has_sign: OnceCell<()>,
+    /// The lists may be long, so a run that finds nothing on the disk does without them.
+    taken_down: OnceCell<Result<IsTakenDown, Error>>,
 }
 
 impl Get<'_> {
@@ -422,24 +428,25 @@ impl Get<'_> {
         let hidden = path.with_file_name(format!("{start}{name:.16}{end}"));
 
         let room = self.window.admit(link.bytes).await;
-        let (wanted, source) = (link.clone(), self.reader.source.clone());
+        let wanted = link.clone();
         let others = those_for(&path, &self.leftovers());
         let opened = blocking(move || {
-            let mut refusal = None;
-            let note = |chunk| refusal = refusal.take().or_else(|| source.may_keep(chunk).err());
+            let mut found = Vec::new();
             let whole = plain_file_bytes(&path)? == Some(wanted.bytes)
                 && reads_as_on_disk(&File::open(&path).map_err(Error::at(&path))?)
-                && scan::link_of(&path, shape, note)? == wanted;
+                && scan::link_of(&path, shape, |chunk| found.push(chunk))? == wanted;
             match whole {
-                true => refusal.map_or(Ok(None), Err),
-                false => Partial::open(path, hidden, &others).map(Some),
+                true => Ok((None, found)),
+                false => Ok((Some(Partial::open(path, hidden, &others)?), Vec::new())),
             }
         });
-        let Some(partial) = opened.await?.map(Arc::new) else {
+        let (partial, found) = opened.await?;
+        drop(room);
+        let Some(partial) = partial.map(Arc::new) else {
+            self.ensure_public(&found).await?;
             self.meter.advance(link.bytes);
             return Ok(());
         };
-        drop(room);
         self.leftovers().remove(&partial.hidden);
 
         let spans = self.reader.data_spans(&link, 0..link.bytes);
@@ -464,8 +471,21 @@ impl Get<'_> {
         {
             let bytes = room.carry(self.reader.data(&span, &(0..u64::MAX))).await?;
             blocking(move || written.io(|file| file.write_all_at(&bytes, span.offset))).await?;
+        } else {
+            self.ensure_public(&[span.address]).await?;
         }
         self.meter.advance(span.bytes);
+        Ok(())
+    }
+
+    /// For chunks that are on the disk already, so that no node gets to refuse them.
+    async fn ensure_public(&self, chunks: &[Address]) -> Result<(), Error> {
+        for chunk in chunks {
+            let known = self.taken_down.get_or_init(|| self.reader.source.taken_down()).await;
+            if known.as_ref().map_err(Clone::clone)?(chunk) {
+                return Err(Error::TakenDown(*chunk));
+            }
+        }
         Ok(())
     }
 }

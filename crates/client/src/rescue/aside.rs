@@ -18,6 +18,7 @@ pub(super) async fn move_over(
     link: &Link,
     [from, to]: [PathBuf; 2],
 ) -> Result<(), Error> {
+    let is_withdrawn = reader.source.taken_down().await?;
     let mut todo = vec![(link.clone(), from, to)];
     while let Some((link, from, to)) = todo.pop() {
         let Ok(found) = fs::symlink_metadata(&from) else { continue };
@@ -27,8 +28,7 @@ pub(super) async fn move_over(
             Link::File(file) if found.is_file() && found.len() == file.bytes => {
                 let is_it = async |path| {
                     hash_file(reader, path).await.is_ok_and(|(its, chunks)| {
-                        its == file
-                            && chunks.into_iter().all(|it| reader.source.may_keep(it).is_ok())
+                        its == file && !chunks.iter().any(&*is_withdrawn)
                     })
                 };
                 if is_it(&from).await && (there.is_none() || is_it(&to).await) {

@@ -46,7 +46,7 @@ const WINDOW_BYTES: usize = 16 << 20;
 const MOST_DIFFERENCES: u64 = 1 << 20;
 
 /// Says whether a chunk is withdrawn or purged.
-pub type IsWithdrawn = Arc<dyn Fn(&Address) -> bool + Send + Sync>;
+pub type IsWithdrawn = crate::IsTakenDown;
 
 /// The chunks to rescue records from, and what is known of them.
 pub struct Rescue {
@@ -557,13 +557,15 @@ impl ChunkSource for Public {
         len: u32,
     ) -> BoxFuture<'_, Result<Bytes, Error>> {
         Box::pin(async move {
-            self.may_keep(address)?;
+            if (self.is_withdrawn)(&address) {
+                return Err(Error::TakenDown(address));
+            }
             self.source.read(address, range, len).await
         })
     }
 
-    fn may_keep(&self, address: Address) -> Result<(), Error> {
-        if (self.is_withdrawn)(&address) { Err(Error::TakenDown(address)) } else { Ok(()) }
+    fn taken_down(&self) -> BoxFuture<'_, Result<IsWithdrawn, Error>> {
+        Box::pin(async { Ok(self.is_withdrawn.clone()) })
     }
 
     fn read_manifest(&self, address: Address) -> BoxFuture<'_, Result<Bytes, Error>> {

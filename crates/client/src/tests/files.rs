@@ -223,3 +223,17 @@ async fn put_trusts_listed_length() {
     let put = Memory::new(KIB).publisher().put(Path::new("/proc/version"), |_| {}).await;
     assert!(matches!(put, Err(Error::Unsavable { .. })), "{put:?}");
 }
+
+#[tokio::test]
+async fn a_get_that_resumes_does_not_finish_a_file_whose_fetched_part_is_withdrawn() {
+    let (memory, dir) = (Memory::new(KIB), tempfile::tempdir().unwrap());
+    let (file, target) = (save(&memory, &random(3 * KIB)).await, dir.path().join("scan"));
+    let (link, reader) = (Link::File(file.clone()), memory.reader().with_window(KIB));
+    memory.state().unavailable.insert(file.top[2]);
+    reader.get(&link, &target, |_| {}).await.unwrap_err();
+    assert_eq!(contents(dir.path()).len(), 1);
+    memory.state().unavailable.clear();
+    memory.state().taken_down.insert(file.top[0]);
+    assert!(matches!(reader.get(&link, &target, |_| {}).await, Err(Error::TakenDown(_))));
+    assert!(contents(dir.path()).is_empty());
+}
