@@ -88,6 +88,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [bugs/purge-freezes-nodes.md](bugs/purge-freezes-nodes.md) | A large purge froze every node. |
 | [suspects.md](suspects.md) | Naming who brings chunks under a revoked grant. |
 | [rescue.md](rescue.md) | Getting an archive back from nodes' folders. |
+| [mirror.md](mirror.md) | A second copy in plain files, which a kill or a stolen key cannot harm. |
 
 | Between machines | |
 |---|---|

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
+use std::time::Duration;
 
 use sectionstore_protocol::names::{Head, NO_VERSION, STRIDE};
 use sectionstore_protocol::{Address, PublicKey};
@@ -18,21 +19,34 @@ pub(crate) struct History {
     /// Of the versions that have any.
     pub attributes: BTreeMap<u64, Link>,
     pub publishers: BTreeSet<PublicKey>,
+    /// Seconds since 1970, by the publishers' clocks.
+    pub times: BTreeMap<u64, u64>,
 }
 
 impl History {
     /// Reads the records from `head` back to the first, or to `known`.
     pub async fn read(reader: &Reader, head: &Head, known: Option<&Head>) -> Result<Self, Error> {
+        let number_of =
+            |record: &Address| known.filter(|it| it.record == *record).map(|it| it.number);
+        Self::read_until(reader, head, number_of).await
+    }
+
+    /// The same, but it reads no record for which `known` gives a number.
+    pub async fn read_until(
+        reader: &Reader,
+        head: &Head,
+        known: impl Fn(&Address) -> Option<u64>,
+    ) -> Result<Self, Error> {
         let records = BTreeMap::from([(head.number, head.record)]);
         let history = Mutex::new(Self { records, ..Self::default() });
         let read = async |(number, record): (u64, Address)| {
-            if let Some(known) = known.filter(|known| known.record == record) {
+            if let Some(known) = known(&record) {
                 let mut history = history.lock().expect("nothing panics under it");
-                history.records.insert(known.number, record);
+                history.records.insert(known, record);
                 return Ok(Vec::new());
             }
             let version = reader.version(record).await;
-            let Self { records, links, attributes, publishers } =
+            let Self { records, links, attributes, publishers, times } =
                 &mut *history.lock().expect("nothing panics under it");
             let version = match version {
                 Ok(version) => {
@@ -47,6 +61,7 @@ impl History {
             };
             let number = if number.is_multiple_of(STRIDE) { version.number } else { number };
             records.insert(number, record);
+            times.insert(number, Duration::from_nanos(version.time).as_secs());
             // A link that this release cannot read may be a later one's.
             let (link, tree) = crate::versions::unpack_links(&version.link).unzip();
             links.insert(number, link.ok_or(Error::Flawed(record, Flaw::Version)));

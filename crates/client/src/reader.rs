@@ -24,7 +24,7 @@ use crate::{Error, FileLink, Flaw, FolderEntry, FolderLink, Link};
 const WINDOW_BYTES: usize = 64 << 20;
 /// The files and manifests that a walk works on at once. Each may hold a file open, and some
 /// systems allow a process only 256.
-const WALK_WIDTH: usize = 128;
+pub(crate) const WALK_WIDTH: usize = 128;
 
 /// So many pages that have yet to be visited take about 12 MiB.
 const LONG_BACKLOG: usize = 100_000;

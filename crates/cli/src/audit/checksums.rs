@@ -8,6 +8,7 @@ use std::io::{self, BufRead, BufReader, BufWriter, Seek, Write};
 use std::path::Path;
 
 use same_file::Handle;
+use sectionstore_client::mirror::{checksum_line, escape};
 use sectionstore_os::durable::Draft;
 
 pub struct ChecksumList<'a> {
@@ -20,10 +21,6 @@ pub struct ChecksumList<'a> {
     lines: BufWriter<File>,
     /// The earlier list's lines that are to stay, by their escaped names.
     kept: BTreeMap<String, String>,
-}
-
-pub fn escape(name: &str) -> String {
-    name.replace('\\', "\\\\").replace('\n', "\\n").replace('\r', "\\r")
 }
 
 /// The standard stream that is `file`, if any. Writes that go past it would be overwritten by its own.
@@ -56,10 +53,8 @@ impl<'a> ChecksumList<'a> {
     }
 
     pub fn add(&mut self, name: &str, sum: &str) -> io::Result<()> {
-        let escaped = escape(name);
-        self.kept.remove(&escaped);
-        let flag = if escaped == name { "" } else { "\\" };
-        writeln!(self.lines, "{flag}{sum}  {escaped}")
+        self.kept.remove(&escape(name));
+        writeln!(self.lines, "{}", checksum_line(name, sum))
     }
 
     /// Gives the number of earlier lines that have stayed.

@@ -6,13 +6,14 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use sectionstore_client::audit::{Copies, Fixity, Inventory, InventoryItem};
+use sectionstore_client::mirror::escape;
 use sectionstore_client::{Error, FileLink, Link, Reader};
 use serde::{Serialize, Serializer};
 use serde_json::json;
 use sha2::{Digest, Sha256};
 
 use super::SHORTFALLS_SHOWN;
-use super::checksums::{ChecksumList, escape};
+use super::checksums::ChecksumList;
 use crate::console::{self, count, note};
 
 /// Enough to hide the round trips of small files.

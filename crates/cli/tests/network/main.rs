@@ -30,6 +30,7 @@ mod gateway;
 mod history;
 mod keeping;
 mod lost;
+mod mirror;
 mod moves;
 mod names;
 mod notices;

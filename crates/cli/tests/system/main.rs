@@ -20,6 +20,7 @@ mod own_page;
 mod reading;
 mod readme;
 mod s3;
+mod second_copy;
 mod second_year;
 #[allow(dead_code, reason = "each suite uses a part of it")]
 #[path = "../network/shell.rs"]

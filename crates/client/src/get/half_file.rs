@@ -128,7 +128,7 @@ pub(super) fn reads_as_on_disk(file: &File) -> bool {
 }
 
 /// Passes a sync that the system does not offer: on a read-only disk, some network disks, or without the right to it.
-pub(super) fn where_possible(synced: io::Result<()>) -> io::Result<()> {
+pub(crate) fn where_possible(synced: io::Result<()>) -> io::Result<()> {
     use ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem, Unsupported};
     synced.or_else(|error| match error.kind() {
         InvalidInput | PermissionDenied | ReadOnlyFilesystem | Unsupported => Ok(()),
@@ -147,7 +147,7 @@ pub(super) fn plain_file_bytes(path: &Path) -> Result<Option<u64>, Error> {
 }
 
 /// All hidden names for `path` begin so, whatever the link.
-pub(super) fn start_of_hidden_name(path: &Path) -> String {
+pub(crate) fn start_of_hidden_name(path: &Path) -> String {
     format!("{}{:.8}", PARTIAL.0, Hash::of("partial file's name", &path.file_name()))
 }
 

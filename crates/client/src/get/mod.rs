@@ -114,20 +114,7 @@ impl Reader {
             let advice = "this names a folder, and the link a file: give the file's own path";
             return Err(Error::at(target)(io::Error::new(ErrorKind::IsADirectory, advice)));
         }
-        let get = Get {
-            reader: self,
-            root: link,
-            target,
-            window: self.window(),
-            meter: ProgressCounter::new(link.bytes(), &progress),
-            names: Mutex::new(RequiredPaths::new(target)),
-            purpose,
-            left_out: Mutex::default(),
-            failed_jobs: AtomicU64::new(0),
-            leftovers: Mutex::default(),
-            has_sign: OnceCell::new(),
-            taken_down: OnceCell::new(),
-        };
+        let get = Get { purpose, ..Get::new(self, (link, target), link.bytes(), &progress) };
         // A link that leads nowhere should leave nothing behind.
         if let Link::Folder(folder) = link {
             self.page(&Run::whole(*folder)).await?;
@@ -245,7 +232,7 @@ fn first_job(link: Link, target: PathBuf, purpose: Purpose) -> Result<GetJob, Er
     })
 }
 
-struct Get<'a> {
+pub(crate) struct Get<'a> {
     reader: &'a Reader,
     root: &'a Link,
     target: &'a Path,
@@ -262,7 +249,30 @@ struct Get<'a> {
     taken_down: OnceCell<Result<IsTakenDown, Error>>,
 }
 
-impl Get<'_> {
+impl<'a> Get<'a> {
+    /// For fetching so many `bytes` of `root` into `target`.
+    pub fn new(
+        reader: &'a Reader,
+        (root, target): (&'a Link, &'a Path),
+        bytes: u64,
+        progress: &'a (dyn Fn(TransferProgress) + Sync),
+    ) -> Self {
+        Self {
+            reader,
+            root,
+            target,
+            window: reader.window(),
+            meter: ProgressCounter::new(bytes, progress),
+            names: Mutex::new(RequiredPaths::new(target)),
+            purpose: Purpose::Get,
+            left_out: Mutex::default(),
+            failed_jobs: AtomicU64::new(0),
+            leftovers: Mutex::default(),
+            has_sign: OnceCell::new(),
+            taken_down: OnceCell::new(),
+        }
+    }
+
     /// Gives what is in `folder` the spellings that `link` has. A name that `link` has too belongs to a twin.
     async fn respell(&self, folder: &Path, link: FolderLink) -> Result<(), Error> {
         let (path, folder) = (folder.to_owned(), folder.to_owned());
@@ -419,7 +429,8 @@ impl Get<'_> {
         Ok(entries.into_iter().map(job).collect())
     }
 
-    async fn file(&self, path: PathBuf, link: FileLink) -> Result<(), Error> {
+    /// Makes `path` that file. Its bytes are durable then, but not yet its name.
+    pub async fn file(&self, path: PathBuf, link: FileLink) -> Result<(), Error> {
         let shape = self.reader.shape();
         // No entry can have this name too, as the root's hash would have to contain itself.
         let name = Hash::of("partial file", &(self.root, path.file_name()));

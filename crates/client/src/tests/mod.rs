@@ -55,7 +55,7 @@ fn only_cause(got: &Result<(), Error>) -> &Error {
 }
 
 /// Every path under `root`, with its bytes if it is a file.
-fn contents(root: &Path) -> BTreeMap<PathBuf, Option<Vec<u8>>> {
+pub(crate) fn contents(root: &Path) -> BTreeMap<PathBuf, Option<Vec<u8>>> {
     let mut found = BTreeMap::new();
     for entry in fs::read_dir(root).unwrap().map(Result::unwrap) {
         let name = PathBuf::from(entry.file_name());

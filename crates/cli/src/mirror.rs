@@ -1,0 +1,155 @@
+//! `get --mirror`.
+
+use std::path::PathBuf;
+use std::sync::Mutex;
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use sectionstore_client::mirror::{Event, LEFT_OUT, Mirror, Options, Subject};
+use sectionstore_client::{Client, CollectionVersion, PATIENCE, Reference, Resolved, Root};
+use sectionstore_protocol::notice::Takedown;
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use crate::access::{Access, raise_alarm};
+use crate::console::{Console, above_progress, count, note};
+use crate::transfer::{FileLimit, resolve, show_progress};
+
+#[derive(clap::Args)]
+pub struct MirrorArgs {
+    /// Keep DIR/NAME equal to the newest version, with the files of earlier versions and checksums beside
+    /// it. Withdrawn files move to DIR.withdrawn
+    #[arg(long, value_name = "DIR", required = false, conflicts_with = "output")]
+    mirror: PathBuf,
+    /// With --mirror, hash every file again, and mend what is damaged
+    #[arg(long, requires = "mirror", conflicts_with = "output")]
+    verify: bool,
+    /// With --mirror, delete the withdrawn files in DIR.withdrawn
+    #[arg(long, requires = "mirror", conflicts_with = "output")]
+    erase_withdrawn: bool,
+}
+
+/// What this run has named.
+#[derive(Default, Serialize)]
+struct Named {
+    withdrawn: Vec<String>,
+    moved_out: Vec<Value>,
+    missing: Vec<Value>,
+    erased: Vec<String>,
+}
+
+impl MirrorArgs {
+    pub async fn run(
+        self,
+        what: &Reference,
+        limit: &FileLimit,
+        access: &Access,
+        console: Console,
+    ) -> Result<()> {
+        if let Root::Name(name, number) = &what.root {
+            ensure!(
+                number.is_none() && what.path.is_empty(),
+                "a mirror has all of a collection, with all its versions: give {name} alone, or a link"
+            );
+        }
+        let (verify, erase_withdrawn) = (self.verify, self.erase_withdrawn);
+        let options = Options { verify, erase_withdrawn, most_entries: limit.max_files };
+        let (named, progress) = (Mutex::new(Named::default()), show_progress("fetching"));
+        let tell = |event| match event {
+            Event::Advanced(it) => progress(it),
+            event => above_progress(|| named.lock().expect("a panic ends the command").add(event)),
+        };
+        let update = async |client: &Client| {
+            let Resolved { link, version } = resolve(client, what).await?;
+            raise_alarm(client).await?;
+            // An existing mirror goes on to apply takedowns, whatever has been published.
+            if !self.mirror.exists() {
+                limit.check(&link)?;
+            }
+            let (dir, network) = (self.mirror.clone(), client.network().id());
+            let mirror = tokio::task::spawn_blocking(move || Mirror::open(&dir, network)).await??;
+            let now = client.fresh_takedowns().await?;
+            let taken_down =
+                now.all(Takedown::Withdrawn).chain(now.all(Takedown::Purged)).collect();
+            let subject = version.clone().map_or(Subject::Link(link.clone()), Subject::Collection);
+            let summary =
+                mirror.update((&client.reader(), taken_down), &subject, options, &tell).await?;
+            Ok((link, version, summary))
+        };
+        let (link, version, summary) = access.run_patiently(PATIENCE, update).await?;
+        drop(progress);
+
+        let top = version.as_ref().map_or(link.to_string(), |it| it.name().to_string());
+        let (path, left_out) = (self.mirror.join(top), self.mirror.join(LEFT_OUT));
+        let version = version.as_ref().map(CollectionVersion::number);
+        let mut text = format!(
+            "{}: {}{}, {}, with {} put in place by this run",
+            path.display(),
+            version.map(|number| format!("version {number}, ")).unwrap_or_default(),
+            ByteSize(link.bytes()),
+            if summary.missing == 0 { "up to date" } else { "NOT COMPLETE" },
+            count(summary.placed, "file")
+        );
+        if summary.withdrawn > 0 {
+            let withdrawn = count(summary.withdrawn, "withdrawn item");
+            text += &format!("\n{} names {withdrawn}.", left_out.display());
+        }
+        let json = json!({
+            "path": path.to_string_lossy(), "link": link.to_string(), "version": version,
+            "bytes": link.bytes(), "complete": summary.missing == 0, "placed": summary.placed,
+            "all_withdrawn": summary.withdrawn,
+        });
+        let named = named.into_inner()?;
+        console.report(&Report { json, named }, text)?;
+        ensure!(
+            summary.missing == 0,
+            "the mirror lacks {}, named above: once the cause is gone, the same command goes on",
+            count(summary.missing, "item")
+        );
+        Ok(())
+    }
+}
+
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    json: Value,
+    #[serde(flatten)]
+    named: Named,
+}
+
+impl Named {
+    fn add(&mut self, event: Event) {
+        let mut moved = |key: String, to: PathBuf, is_withdrawn: bool| {
+            let why = match is_withdrawn {
+                true => "is withdrawn",
+                false => "is damaged, or in no version that can be read",
+            };
+            note(format_args!("moved {key:?} to {to:?}, as it {why}"));
+            let to = to.to_string_lossy();
+            self.moved_out.push(json!({ "path": key, "to": to, "withdrawn": is_withdrawn }));
+        };
+        match event {
+            Event::Shelved(key, to) => moved(key, to, true),
+            Event::SetAside(key, to) => moved(key, to, false),
+            Event::Withdrawn(key) => {
+                note(format_args!("left out {key:?}, as it is withdrawn"));
+                self.withdrawn.push(key);
+            }
+            Event::Missing(key, cause) => {
+                note(format_args!("missing {key:?}: {cause}"));
+                self.missing.push(json!({ "path": key, "cause": cause.to_string() }));
+            }
+            Event::Erased(path) => {
+                note(format_args!("erased {path:?}"));
+                self.erased.push(path.to_string_lossy().into());
+            }
+            Event::NotErased(path) => {
+                note(format_args!(
+                    "kept {path:?}, as its bytes are not withdrawn: you may delete it"
+                ));
+            }
+            Event::Advanced(_) => {}
+        }
+    }
+}

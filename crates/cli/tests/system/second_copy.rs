@@ -1,0 +1,102 @@
+//! The guide to `get --mirror`, and a mirror on difficult disks.
+
+use anyhow::Result;
+use sectionstore_lab::Network;
+
+use crate::BINARY;
+use crate::guide::Guide;
+use crate::shell::Shell;
+
+#[test]
+fn the_mirrors_guide_works_and_so_do_its_systemd_units() -> Result<()> {
+    let network = Network::start(BINARY, "--nodes 5 --elders 4 --gateways 0")?;
+    let (shell, mut guide) = (Shell::of(&network), Guide::open("docs/mirror.md"));
+    guide.fill("NAME", "sample");
+    shell.script("mkdir box; echo first > box/page; sectionstore put box --into sample --yes")?;
+    let link = shell.script("echo second > box/page; sectionstore put box --into sample --yes")?;
+    shell.script(&guide.take("--mirror mirror"))?;
+    let check = guide.take("sha256sum");
+    shell.script(&format!("{check}; echo fjrst > mirror/sample@2/page"))?;
+    shell.script(&check).unwrap_err();
+    for part in ["--verify", "--erase-withdrawn"] {
+        shell.script(&guide.take(part))?;
+    }
+    assert_eq!(shell.script(&format!("{check}; cat mirror/sample@2/page"))?, "first");
+    assert_eq!(shell.script(&guide.take("put mirror"))?, link);
+    guide.finish();
+
+    let (dist, dev) = (concat!(env!("CARGO_MANIFEST_DIR"), "/../../dist"), network.dir().display());
+    let said = shell.script(&format!(
+        "mkdir timed; cd timed; cp {dev}/dev.json ticket
+         for kind in service timer; do
+           sed \"s|/usr/local/bin/sectionstore|$(command -v sectionstore)|\" {dist}/sectionstore-mirror@.$kind \\
+             > sectionstore-mirror@sample.$kind
+         done
+         systemd-analyze verify ./*.service ./*.timer 2>&1
+         $(sed -n 's/%d/./; s/%i/sample/; s/^ExecStart=//p' *.service) >&2
+         diff -r ../box mirror/sample"
+    ))?;
+    assert_eq!(said, "");
+    Ok(())
+}
+
+/// A file system at `disk`.
+struct Mounted<'a>(&'a Shell);
+
+impl Drop for Mounted<'_> {
+    fn drop(&mut self) {
+        self.0.script("umount -l disk").ok();
+    }
+}
+
+#[test]
+fn a_mirror_goes_on_after_its_disk_was_full() -> Result<()> {
+    let network = Network::start(BINARY, "--nodes 5 --elders 4 --gateways 0")?;
+    let shell = Shell::of(&network);
+    let (fill, run) = (
+        "for n in 1 2 3; do head -c 3000000 /dev/urandom > box/$n; done",
+        "sectionstore get sample --mirror disk/m",
+    );
+    shell.script(&format!("mkdir box disk; {fill}; sectionstore put box --into sample --yes; mount -t tmpfs -o size=16m none disk"))?;
+    let _disk = Mounted(&shell);
+    assert!(
+        shell
+            .script("! sectionstore get sample --mirror disk 2>&1")?
+            .contains("a folder within it")
+    );
+    shell.script(&format!(
+        "{run}; cp -r box first; {fill}; sectionstore put box --into sample --yes"
+    ))?;
+    for _ in 0..2 {
+        let said = shell.script(&format!("! {run} 2>&1"))?;
+        assert!(said.contains("No space left"), "{said}");
+    }
+    shell.script(&format!(
+        "mount -o remount,size=32m disk; {run}
+         diff -r box disk/m/sample; diff -r first disk/m/sample@2; rmdir disk/m.withdrawn
+         cd disk/m; sha256sum -c SHA256SUMS"
+    ))?;
+    Ok(())
+}
+
+#[test]
+fn a_mirror_follows_changes_of_case_on_a_disk_that_ignores_it() -> Result<()> {
+    let network = Network::start(BINARY, "--nodes 5 --elders 4 --gateways 0")?;
+    let shell = Shell::of(&network);
+    shell.script(
+        "mkdir -p disk box/bag; truncate -s 64M image; mkfs.exfat image
+         mount -t exfat-fuse -o loop image disk",
+    )?;
+    let _disk = Mounted(&shell);
+    let follow =
+        "sectionstore put box --into sample --yes; sectionstore get sample --mirror disk/m";
+    shell.script(&format!("echo 1 > box/bag/page; {follow}; mv box/bag box/Bag; {follow}"))?;
+    shell.script("diff -r box disk/m/sample; ls disk/m/sample@2 | grep -x bag")?;
+    let said = shell.script(&format!("echo 2 > box/Bag/PAGE; {follow}")).unwrap_err().to_string();
+    assert!(said.contains("sample/Bag/PAGE") && said.contains("ignore case"), "{said}");
+    shell.script(&format!(
+        "rm box/Bag/page; {follow}; diff -r box disk/m/sample; cd disk/m; sha256sum -c SHA256SUMS"
+    ))?;
+    assert_eq!(shell.script("cat disk/m/sample@4/Bag/page")?, "1");
+    Ok(())
+}

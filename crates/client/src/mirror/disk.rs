@@ -1,0 +1,326 @@
+//! A mirror's folder and its shelf. Everything here blocks.
+//!
+//! A file on the shelf is `CONTENT-PLACE/NAME`, where `CONTENT` stands for its bytes and `PLACE` for the key that it had.
+//! Its folder is its *slot*. So it can be found again with no index, and only a file of the same bytes can replace it.
+
+use std::collections::{BTreeSet, HashMap};
+use std::ffi::OsString;
+use std::fs::{self, File, FileType};
+use std::io::{self, ErrorKind, Read};
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use sectionstore_os::durable::{self, Draft};
+use sectionstore_protocol::{Address, Hash};
+use sha2::{Digest, Sha256};
+
+use super::index::content;
+use super::refusal;
+use crate::file::{Builder, Shape};
+use crate::get::half_file::{Locked, start_of_hidden_name, where_possible};
+use crate::{Error, FileLink};
+
+/// The mark. Only its owner can read it, as it may have the names in a withdrawn folder.
+pub(super) const NOTES: &str = ".sectionstore-mirror";
+const FORMAT: &str = "mirror 1";
+/// The hex digits of each half of a slot's name.
+const DIGITS: usize = 24;
+/// What a disk says of a sector that it cannot read.
+const EIO: i32 = 5;
+
+pub(super) struct Disk {
+    dir: PathBuf,
+    pub shelf: PathBuf,
+    _lock: Locked,
+    /// So many more steps are made, and then all fail.
+    #[cfg(test)]
+    pub steps_left: std::sync::atomic::AtomicI64,
+}
+
+/// What a file on the disk has been found to be.
+pub(super) struct Hashed {
+    pub link: FileLink,
+    pub sum: [u8; 32],
+    pub chunks: BTreeSet<Address>,
+}
+
+impl Hashed {
+    /// None if the disk cannot read it. What the system has cached says nothing of rot, so it can be `uncached`.
+    pub fn of(path: &Path, shape: Shape, uncached: bool) -> Result<Option<Self>, Error> {
+        let file = File::open(path).map_err(Error::at(path))?;
+        if uncached {
+            sectionstore_os::drop_cache(&file);
+        }
+        let most = file.metadata().map_err(Error::at(path))?.len().min(shape.chunk_bytes as u64);
+        let (mut builder, mut sum, mut chunks) =
+            (Builder::new(shape), Sha256::new(), BTreeSet::new());
+        let mut note =
+            |chunk: Bytes| Ok(Address::of_chunk(&chunk)).inspect(|it| _ = chunks.insert(*it));
+        loop {
+            let mut chunk = Vec::with_capacity(most as usize);
+            match (&file).take(shape.chunk_bytes as u64).read_to_end(&mut chunk) {
+                Err(error) if cfg!(unix) && error.raw_os_error() == Some(EIO) => return Ok(None),
+                Err(error) => return Err(Error::at(path)(error)),
+                Ok(0) => break,
+                Ok(_) => sum.update(&chunk),
+            }
+            builder.push(chunk.into(), &mut note)?;
+        }
+        Ok(Some(Self { link: builder.finish(&mut note)?, sum: sum.finalize().into(), chunks }))
+    }
+
+    /// One of its chunks that is among these.
+    pub fn among(&self, taken_down: &BTreeSet<Address>) -> Option<Address> {
+        self.chunks.intersection(taken_down).next().copied()
+    }
+}
+
+impl Disk {
+    pub fn open(dir: &Path, network: Hash) -> Result<Self, Error> {
+        durable::create_plain_dir(dir).map_err(Error::at(dir))?;
+        let dir = dir.canonicalize().map_err(Error::at(dir))?;
+        let (notes, shelf) = (dir.join(NOTES), dir.with_added_extension("withdrawn"));
+        let device = |at: &Path| fs::metadata(at).ok().and_then(|it| sectionstore_os::device(&it));
+        let beside = if shelf.exists() { Some(&*shelf) } else { dir.parent() };
+        if dir.parent().is_none() || beside.and_then(device) != device(&dir) {
+            let why = "withdrawn files must move to a folder beside this one, on the same disk: name a folder within it";
+            return Err(refusal(&dir, why));
+        }
+        let is_new = |name: &OsString| {
+            name == NOTES || name.to_str().is_some_and(sectionstore_os::names::is_litter)
+        };
+        if !notes.join("mark").exists() && !list(&dir)?.keys().all(is_new) {
+            return Err(refusal(&dir, "this is no mirror, and is not empty: name a new folder"));
+        }
+        durable::create_dir(&shelf).map_err(Error::at(&shelf))?;
+        durable::create_dir(&notes.join("incoming")).map_err(Error::at(&notes))?;
+        for folder in [&shelf, &notes] {
+            let is_open = !sectionstore_os::is_private(folder).map_err(Error::at(folder))?;
+            if is_open && sectionstore_os::can_be_private(&notes.join("probe")).unwrap_or(true) {
+                return Err(refusal(
+                    folder,
+                    "others can read this, and it may hold what is withdrawn: run chmod 700 on it",
+                ));
+            }
+        }
+        let busy = "another command is working on this mirror: wait for it";
+        let lock = File::options().append(true).create(true).open(notes.join("lock"));
+        let _lock = lock.and_then(|file| Locked::take(file, busy)).map_err(Error::at(&dir))?;
+        let (path, mark) = (notes.join("mark"), format!("{FORMAT} {network}\n"));
+        match fs::read_to_string(&path) {
+            Ok(found) if found == mark => Ok(()),
+            Ok(_) => Err(io::Error::other("this mirrors another network, or is a later release's: check the ticket, or name a new folder")),
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                ensure_keeps_names(&notes).and_then(|()| durable::replace(&path, mark.as_bytes()))
+            }
+            Err(error) => Err(error),
+        }
+        .map_err(Error::at(&dir))?;
+        Ok(Self {
+            dir,
+            shelf,
+            _lock,
+            #[cfg(test)]
+            steps_left: i64::MAX.into(),
+        })
+    }
+
+    /// Comes before each change, so that a test can stop a run at any.
+    pub fn step(&self) -> Result<(), Error> {
+        #[cfg(test)]
+        if self.steps_left.fetch_sub(1, std::sync::atomic::Ordering::Relaxed) <= 0 {
+            return Err(Error::Closed);
+        }
+        Ok(())
+    }
+
+    pub fn path(&self, key: &str) -> PathBuf {
+        self.dir.join(key)
+    }
+
+    /// For a message. What no version has may have any name.
+    pub fn key_of(&self, path: &Path) -> String {
+        path.strip_prefix(&self.dir).unwrap_or(path).to_string_lossy().into()
+    }
+
+    pub fn notes(&self) -> PathBuf {
+        self.dir.join(NOTES)
+    }
+
+    /// Where the file for `key` is fetched to. So no half file lies where it might be served.
+    pub fn incoming(&self, key: &str, link: &FileLink) -> PathBuf {
+        self.notes().join("incoming").join(format!("{:.32}", Hash::of("incoming", &(key, link))))
+    }
+
+    /// Removes all that is incoming but for `files`. None of it has been in the mirror.
+    pub fn tidy_incoming(&self, files: &[(String, FileLink)]) -> Result<(), Error> {
+        let folder = self.notes().join("incoming");
+        let found = list(&folder)?;
+        let paths =
+            files.iter().take_while(|_| !found.is_empty()).map(|(key, it)| self.incoming(key, it));
+        let starts = paths.flat_map(|path| {
+            [start_of_hidden_name(&path).into(), path.file_name().unwrap_or_default().to_owned()]
+        });
+        let starts = BTreeSet::<OsString>::from_iter(starts);
+        for name in found.into_keys() {
+            let start = starts.range(..=name.clone()).next_back();
+            if start.is_none_or(|it| !name.as_encoded_bytes().starts_with(it.as_encoded_bytes())) {
+                let path = folder.join(name);
+                self.step().and_then(|()| fs::remove_file(&path).map_err(Error::at(&path)))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives `to` the bytes of a `twin`, with no more room if the disk has hard links. Says whether `to` then exists,
+    /// durably. The caller verifies it.
+    pub fn lend(&self, twin: Option<&str>, to: &Path) -> bool {
+        let from = twin.map(|key| self.path(key));
+        if let Some(from) =
+            from.filter(|it| !to.exists() && it.symlink_metadata().is_ok_and(|it| it.is_file()))
+        {
+            fs::hard_link(&from, to).or_else(|_| fs::copy(&from, to).map(drop)).ok();
+        }
+        File::open(to).and_then(|file| where_possible(file.sync_data())).is_ok()
+    }
+
+    /// Fails if anything answers to the name of `key`, which then is another key's to this disk.
+    pub fn ensure_free(&self, key: &str) -> Result<(), Error> {
+        match self.path(key).symlink_metadata() {
+            Ok(_) => Err(Error::NameNotKept(self.path(key))),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            Err(error) => Err(Error::at(&self.path(key))(error)),
+        }
+    }
+
+    pub fn make_folder(&self, key: &str) -> Result<(), Error> {
+        self.step().and(self.ensure_free(key))?;
+        fs::create_dir(self.path(key)).map_err(Error::at(&self.path(key)))
+    }
+
+    /// Only if it is empty.
+    pub fn remove_folder(&self, path: &Path) -> Result<(), Error> {
+        self.step().and_then(|()| fs::remove_dir(path).map_err(Error::at(path)))
+    }
+
+    /// Moves a file that is incoming or on the shelf to `key`.
+    pub fn place(&self, from: &Path, key: &str) -> Result<(), Error> {
+        self.step().and(self.ensure_free(key))?;
+        fs::rename(from, self.path(key)).map_err(Error::at(&self.path(key)))?;
+        self.drop_slot(from)
+    }
+
+    /// Where on the shelf the file at `path` goes.
+    pub fn slot_for(&self, path: &Path, link: Option<&FileLink>) -> String {
+        let content = link.map_or_else(|| Hash::of("unknown", &SystemTime::now()), content);
+        let place = Hash::of(
+            "place",
+            path.strip_prefix(&self.dir).unwrap_or(path).as_os_str().as_encoded_bytes(),
+        );
+        format!("{content:.DIGITS$}-{place:.DIGITS$}")
+    }
+
+    pub fn shelve(&self, path: &Path, slot: &str) -> Result<(), Error> {
+        let to = self.shelf.join(slot).join(path.file_name().unwrap_or_default());
+        self.step()?;
+        fs::create_dir_all(self.shelf.join(slot)).map_err(Error::at(&to))?;
+        // A rename does nothing if the two are links to one file.
+        fs::remove_file(&to).ok();
+        self.step()?;
+        fs::rename(path, &to).map_err(Error::at(path))
+    }
+
+    /// The names of the slots, by their first halves.
+    pub fn slots(&self) -> Result<Slots, Error> {
+        let mut slots = HashMap::<_, Vec<_>>::new();
+        for name in list(&self.shelf)?.into_keys().filter_map(|name| name.into_string().ok()) {
+            if let Some((content, place)) = name.split_once('-')
+                && [content, place].map(str::len) == [DIGITS; 2]
+            {
+                slots.entry(content.to_owned()).or_default().push(name);
+            }
+        }
+        Ok(Slots(slots))
+    }
+
+    /// What is in `slot`.
+    pub fn on_shelf(&self, slot: &str) -> Option<PathBuf> {
+        Some(fs::read_dir(self.shelf.join(slot)).ok()?.next()?.ok()?.path())
+    }
+
+    /// Deletes a file on the shelf.
+    pub fn erase(&self, path: &Path) -> Result<(), Error> {
+        self.step().and_then(|()| fs::remove_file(path).map_err(Error::at(path)))?;
+        self.drop_slot(path)
+    }
+
+    /// Removes the slot that `path` was in, if any.
+    fn drop_slot(&self, path: &Path) -> Result<(), Error> {
+        if let Some(slot) = path.parent().filter(|it| it.parent() == Some(&self.shelf)) {
+            self.step()?;
+            fs::remove_dir(slot).ok();
+        }
+        Ok(())
+    }
+
+    /// Replaces the list called `name` with what `write` writes.
+    pub fn write_list(
+        &self,
+        name: &str,
+        write: impl FnOnce(&mut dyn io::Write) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let path = self.path(name);
+        self.step()?;
+        let draft = Draft::at(&self.notes().join("list.new")).map_err(Error::at(&path))?;
+        let mut out = io::BufWriter::new(draft);
+        write(&mut out)?;
+        out.into_inner()
+            .map_err(io::Error::from)
+            .and_then(|it| it.replace(&path))
+            .map_err(Error::at(&path))
+    }
+}
+
+/// A file is found again only under the name that it was given. A disk may ignore case, but must keep it.
+fn ensure_keeps_names(folder: &Path) -> io::Result<()> {
+    const NAME: &str = "Trial-\u{e9}";
+    File::create(folder.join(NAME))?;
+    let is_kept = fs::read_dir(folder)?.flatten().any(|entry| entry.file_name() == NAME);
+    fs::remove_file(folder.join(NAME))?;
+    let why = "this disk changes the case or the accents of names: choose another";
+    is_kept.then_some(()).ok_or_else(|| io::Error::other(why))
+}
+
+/// The slots on the shelf, by what they should hold.
+pub(super) struct Slots(HashMap<String, Vec<String>>);
+
+impl Slots {
+    /// Takes those out that should hold `link`, until `look` finds something in one.
+    pub fn claim<T>(
+        &mut self,
+        link: &FileLink,
+        look: impl FnMut(String) -> Option<T>,
+    ) -> Option<T> {
+        let slots = self.0.get_mut(&format!("{:.DIGITS$}", content(link)))?;
+        std::iter::from_fn(|| slots.pop()).find_map(look)
+    }
+
+    pub fn all(self) -> impl Iterator<Item = String> {
+        self.0.into_values().flatten()
+    }
+}
+
+/// The names that a folder really has. A disk that ignores case answers to others too.
+pub(super) fn list(folder: &Path) -> Result<HashMap<OsString, FileType>, Error> {
+    let pair = |entry: io::Result<fs::DirEntry>| {
+        entry.and_then(|it| Ok((it.file_name(), it.file_type()?)))
+    };
+    fs::read_dir(folder).and_then(|entries| entries.map(pair).collect()).map_err(Error::at(folder))
+}
+
+/// Makes the names in those of `folders` durable that still exist.
+pub(super) fn sync(folders: BTreeSet<PathBuf>) -> Result<(), Error> {
+    let mut folders = folders.iter().filter(|it| it.is_dir());
+    folders.try_for_each(|it| where_possible(sectionstore_os::sync_dir(it)).map_err(Error::at(it)))
+}

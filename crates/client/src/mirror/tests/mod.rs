@@ -1,0 +1,257 @@
+//! Mirrors of chunks in memory. With `TMPDIR` on a disk that ignores case, these try that too.
+
+mod model;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::sync::Mutex;
+
+use sha2::{Digest, Sha256};
+use tempfile::TempDir;
+
+use super::*;
+use crate::testing::Memory;
+use crate::tests::contents;
+use crate::{Edit, FolderEntry};
+
+type Files = BTreeMap<String, Vec<u8>>;
+
+const PLAIN: Options = Options { verify: false, erase_withdrawn: false, most_entries: 1 << 20 };
+const VERIFY: Options = Options { verify: true, ..PLAIN };
+const ERASE: Options = Options { erase_withdrawn: true, ..PLAIN };
+
+/// A collection called `maps`, and a folder for its mirror.
+struct Archive {
+    memory: Arc<Memory>,
+    versions: Vec<CollectionVersion>,
+    home: TempDir,
+}
+
+/// The files under `top`, by their keys.
+fn files(top: &Path) -> Files {
+    let all = if top.is_dir() { contents(top) } else { BTreeMap::new() };
+    all.into_iter().filter_map(|(path, bytes)| Some((path.to_str()?.into(), bytes?))).collect()
+}
+
+impl Archive {
+    fn new() -> Self {
+        Self { memory: Memory::new(1024), versions: Vec::new(), home: TempDir::new().unwrap() }
+    }
+
+    fn dir(&self) -> PathBuf {
+        self.home.path().join("m")
+    }
+
+    fn shelf(&self) -> Files {
+        files(&self.home.path().join("m.withdrawn"))
+    }
+
+    async fn save(&self, bytes: &[u8]) -> Link {
+        self.memory.publisher().put_stream(bytes).await.unwrap()
+    }
+
+    /// Makes a version in which these paths have those links.
+    async fn edit(&mut self, changes: impl IntoIterator<Item = (String, Option<Link>)>) {
+        let mut edit = Edit::new(&self.memory.reader(), self.versions.last().map(|it| it.link()));
+        for (path, link) in changes {
+            edit.set(&path, link).await.unwrap();
+        }
+        self.versions.push(self.memory.publish("maps", self.versions.last(), &edit));
+    }
+
+    async fn put(&mut self, path: &str, text: &str) -> Link {
+        let link = self.save(text.as_bytes()).await;
+        self.edit([(path.to_owned(), Some(link.clone()))]).await;
+        link
+    }
+
+    /// A run that stops dead after so many changes to the disk.
+    async fn run_for(&self, steps: i64, options: Options) -> (Result<Summary, Error>, Vec<Event>) {
+        let (mirror, events) =
+            (Mirror::open(&self.dir(), Hash([1; 32])).unwrap(), Mutex::new(vec![]));
+        mirror.0.disk.steps_left.store(steps, Relaxed);
+        let subject = Subject::Collection(self.versions.last().unwrap().clone());
+        let tell = |event| {
+            if !matches!(event, Event::Advanced(_)) {
+                events.lock().unwrap().push(event);
+            }
+        };
+        let taken_down = self.memory.state().taken_down.clone();
+        let summary =
+            mirror.update((&self.memory.reader(), taken_down), &subject, options, &tell).await;
+        (summary, events.into_inner().unwrap())
+    }
+
+    async fn run(&self, options: Options) -> (Summary, Vec<Event>) {
+        let (summary, events) = self.run_for(i64::MAX, options).await;
+        (summary.unwrap(), events)
+    }
+
+    /// Checks that the checksums are those of all its files, and gives them.
+    fn summed(&self) -> Files {
+        let mut found = files(&self.dir());
+        found.retain(|key, _| !key.starts_with(disk::NOTES));
+        let listed = String::from_utf8(found.remove("SHA256SUMS").unwrap()).unwrap();
+        let sum = |bytes| data_encoding::HEXLOWER.encode(&Sha256::digest(bytes));
+        let mut lines = Vec::from_iter(found.iter().map(|(key, it)| checksum_line(key, &sum(it))));
+        let mut listed = Vec::from_iter(listed.lines());
+        listed.sort_unstable();
+        lines.sort_unstable();
+        assert_eq!(listed, lines);
+        found
+    }
+}
+
+#[tokio::test]
+async fn a_run_reads_only_what_has_changed() {
+    let mut archive = Archive::new();
+    let mut many = Vec::new();
+    for number in 0..600 {
+        let link = archive.save(format!("card {number}").as_bytes()).await;
+        many.push((format!("box/{number:04}"), Some(link)));
+    }
+    archive.edit(many).await;
+    for number in 0..70 {
+        archive.put("log", &number.to_string()).await;
+    }
+    assert_eq!(archive.run(PLAIN).await.0.placed, 670);
+    let reads = async |archive: &Archive| {
+        archive.memory.state().reads = 0;
+        let (summary, _) = archive.run(PLAIN).await;
+        (summary.placed, archive.memory.state().reads)
+    };
+    assert_eq!(reads(&archive).await, (0, 0));
+    let new = archive.put("box/0300", "corrected").await;
+    let (placed, read) = reads(&archive).await;
+    assert!(placed == 2 && read <= 20, "{placed}, {read}");
+    archive.memory.state().taken_down.extend(new.top());
+    assert_eq!((reads(&archive).await, archive.shelf().len()), ((0, 0), 1));
+    archive.memory.state().taken_down.clear();
+    assert_eq!((reads(&archive).await, archive.shelf().len()), ((1, 0), 0));
+
+    // A folder that is renamed is not fetched again.
+    let top = archive.versions.last().unwrap().link();
+    let folder = archive.memory.reader().resolve(top, "box").await.unwrap();
+    archive.edit([("box".into(), None), ("crate".into(), Some(folder))]).await;
+    let (placed, read) = reads(&archive).await;
+    assert!(placed == 1200 && read < 200, "{placed}, {read}");
+    archive.summed();
+}
+
+#[tokio::test]
+async fn verify_mends_rot_and_sets_aside_what_no_version_has() {
+    let mut archive = Archive::new();
+    for (path, text) in [("a/rots", "first"), ("a/rots", "second"), ("b/goes", "third")] {
+        archive.put(path, text).await;
+    }
+    archive.run(PLAIN).await;
+    let (dir, before) = (archive.dir(), archive.summed());
+    fs::write(dir.join("maps@1/a/rots"), "fjrst").unwrap();
+    fs::write(dir.join("maps/a/stray"), "the user's").unwrap();
+    fs::remove_dir_all(dir.join("maps/b")).unwrap();
+    let (summary, events) = archive.run(Options { erase_withdrawn: true, ..VERIFY }).await;
+    assert_eq!((summary.placed, summary.missing, archive.summed()), (2, 0, before.clone()));
+    assert_eq!(events.iter().filter(|it| matches!(it, Event::SetAside(..))).count(), 2);
+    let kept = BTreeSet::from_iter(archive.shelf().into_values());
+    assert_eq!(kept, ["fjrst".into(), "the user's".into()].into());
+
+    fs::remove_dir_all(dir.join("maps")).unwrap();
+    archive.run(PLAIN).await;
+    assert_eq!(archive.summed(), before);
+}
+
+#[tokio::test]
+async fn a_verify_that_loses_the_network_leaves_the_checksums_as_they_were() {
+    let mut archive = Archive::new();
+    archive.put("page", "first").await;
+    archive.run(PLAIN).await;
+    let before = archive.summed();
+    archive.put("page", "second").await;
+    let gone = archive.memory.reader().with_filter(|_| Err(Error::Closed));
+    let subject = Subject::Collection(archive.versions[1].clone());
+    let mirror = Mirror::open(&archive.dir(), Hash([1; 32])).unwrap();
+    mirror.update((&gone, BTreeSet::new()), &subject, VERIFY, &|_| {}).await.unwrap_err();
+    assert_eq!(archive.summed(), before);
+}
+
+#[cfg(unix)]
+#[tokio::test]
+async fn nothing_is_written_or_moved_through_a_symbolic_link() {
+    let mut archive = Archive::new();
+    archive.put("a/page", "first").await;
+    archive.run(PLAIN).await;
+    let elsewhere = archive.home.path().join("elsewhere");
+    fs::rename(archive.dir().join("maps/a"), &elsewhere).unwrap();
+    if std::os::unix::fs::symlink(&elsewhere, archive.dir().join("maps/a")).is_ok() {
+        archive.put("a/page", "second").await;
+        assert_eq!(archive.run(PLAIN).await.0.missing, 0);
+        assert_eq!(files(&elsewhere), [("page".into(), "first".into())].into());
+        assert_eq!(archive.summed()["maps/a/page"], b"second");
+    }
+}
+
+#[tokio::test]
+async fn a_mirror_does_not_follow_a_network_that_has_lost_versions() {
+    let mut archive = Archive::new();
+    let first = archive.put("a", "first").await;
+    archive.put("b", "second").await;
+    archive.run(PLAIN).await;
+    archive.versions.pop();
+    for text in ["another second", "third"] {
+        assert_eq!(archive.run(PLAIN).await.0.missing, 1);
+        archive.put("b", text).await;
+    }
+    archive.memory.state().taken_down.extend(first.top());
+    let (summary, events) = archive.run(PLAIN).await;
+    assert!(summary.missing == 1 && format!("{events:?}").contains("has version 2"), "{events:?}");
+    assert_eq!(files(&archive.dir().join("maps")), [("b".into(), "second".into())].into());
+}
+
+#[tokio::test]
+async fn of_names_that_a_disk_takes_for_one_the_second_is_missing_until_the_first_goes() {
+    let mut archive = Archive::new();
+    archive.put("box/page", "lower").await;
+    archive.run(PLAIN).await;
+    archive.put("Box/page", "upper").await;
+    let clashes = u64::from(crate::get::ignores_case(archive.home.path()));
+    for options in [PLAIN, VERIFY] {
+        assert_eq!(archive.run(options).await.0.missing, clashes);
+        assert_eq!(archive.summed()["maps/box/page"], b"lower");
+    }
+    archive.edit([("box".into(), None)]).await;
+    assert_eq!(archive.run(PLAIN).await.0.missing, 0);
+    let found = archive.summed();
+    assert_eq!([&found["maps/Box/page"], &found["maps@2/box/page"]], [b"upper", b"lower"]);
+}
+
+#[tokio::test]
+async fn a_version_beyond_the_limit_is_missing_and_takes_nothing_away() {
+    let mut archive = Archive::new();
+    let page = archive.put("page", "first").await;
+    archive.run(PLAIN).await;
+    let vast = archive.memory.save_repetitive(&[15; 8]);
+    let entries = [("page", page), ("vast", vast)]
+        .map(|(name, link)| FolderEntry { name: name.into(), link });
+    let link = archive.memory.save_folder(entries);
+    archive.versions.push(archive.memory.save_version("maps", archive.versions.last(), &link));
+    assert_eq!(archive.run(PLAIN).await.0.missing, 1);
+    assert_eq!(archive.summed()["maps/page"], b"first");
+}
+
+#[test]
+fn only_an_empty_or_marked_folder_opens_and_for_one_run_at_a_time() {
+    let (home, network) = (TempDir::new().unwrap(), Hash([1; 32]));
+    let refusal = |dir: &Path, network| Mirror::open(dir, network).err().unwrap().to_string();
+    let (used, dir) = (home.path().join("used"), home.path().join("new/mirror"));
+    fs::create_dir(&used).unwrap();
+    fs::write(used.join("letter"), "mine").unwrap();
+    assert!(refusal(&used, network).contains("not empty"));
+    assert_eq!(contents(home.path()).len(), 2);
+
+    let first = Mirror::open(&dir, network).unwrap();
+    assert!(refusal(&dir, network).contains("another command"));
+    drop(first);
+    assert!(refusal(&dir, Hash([2; 32])).contains("another network"));
+    fs::write(dir.join("notes"), "mine").unwrap();
+    Mirror::open(&dir, network).unwrap();
+}
