@@ -28,7 +28,7 @@ pub struct FixityReport<'a> {
     unsound: usize,
     /// The worst of those, with their names.
     worst: BTreeSet<(Fixity, String)>,
-    files: usize,
+    pub files: usize,
     sound_files: usize,
 }
 

@@ -3,6 +3,7 @@
 mod checksums;
 mod fixity;
 mod record;
+mod subject;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use serde_json::{Value, json};
 
 use self::fixity::FixityReport;
 use self::record::{Record, date};
+use self::subject::Subject;
 use crate::access::{Access, SHORT_PATIENCE, Unconfirmed, patient, raise_alarm};
 use crate::console::{self, Console, count};
 use crate::transfer::{FileLimit, resolve};
@@ -75,25 +77,48 @@ struct Json<'a> {
     /// Whether copies were counted on their nodes' word.
     quick: bool,
     unconfirmed: &'a Unconfirmed,
+    collections: &'a [Subject],
     histories: Option<Value>,
     copies: Option<Value>,
     files: Option<&'a FixityReport<'a>>,
 }
 
+impl Json<'_> {
+    /// The same report for people.
+    fn text(&self, histories: Option<&Histories>, copies: Option<&Copies>) -> String {
+        let Self { began, ended, network, .. } = self;
+        let verdict = if self.sound { "PASSED" } else { "FAILED" };
+        let parts = [
+            self.unconfirmed.warning().map(|warning| format!("UNCONFIRMED: {warning}\n")),
+            Some(format!("Audit from {began} to {ended}: {verdict}\n  network {network}\n")),
+            Some(self.collections.iter().map(Subject::to_string).collect()),
+            histories.map(histories_text),
+            copies.map(copies_text),
+            self.files.map(FixityReport::text),
+        ];
+        let mut text = String::from_iter(parts.into_iter().flatten());
+        if self.quick {
+            text += "\nQUICK: the copies were not checked, so damaged ones have been counted too";
+        }
+        text
+    }
+}
+
 impl Args {
     pub async fn run(self, console: Console) -> Result<()> {
         let audit = async |client: &Client| {
-            let (mut link, mut is_earlier) = (None, false);
+            let (mut link, mut is_earlier, mut subjects) = (None, false, Vec::new());
             if let Some(what) = &self.link {
                 let found = resolve(client, what).await?;
                 if let Root::Name(name, Some(number)) = &what.root {
                     let section = client.locate(name.address(client.network())).await?;
                     is_earlier = section.names.get(name).is_some_and(|head| head.number > *number);
                 }
+                subjects.push(Subject::new(found.version.as_ref(), &what.path, &found.link));
                 link = Some(found.link);
             }
             link.iter().try_for_each(|link| self.limit.check(link))?;
-            let verdict = self.audit(client, (link, is_earlier), console).await;
+            let verdict = self.audit(client, (link, is_earlier), subjects, console).await;
             raise_alarm(client).await.and(verdict)
         };
         self.access.run_patiently(SHORT_PATIENCE, audit).await
@@ -104,6 +129,7 @@ impl Args {
         &self,
         client: &Client,
         (link, is_earlier): (Option<Link>, bool),
+        mut subjects: Vec<Subject>,
         console: Console,
     ) -> Result<()> {
         let record = self.record.as_ref().map(|dir| Record::open(dir, client.network()));
@@ -111,7 +137,11 @@ impl Args {
         let began = record.as_ref().map_or_else(Timestamp::now, |record| record.began);
         let bar =
             console::progress("{spinner} {msg} {elapsed}").with_message("replaying histories");
-        let mut unconfirmed = client.scan_and_confirm().await?.complete()?.unconfirmed;
+        let scan = client.scan_and_confirm().await?.complete()?;
+        if link.is_none() && !self.histories_only {
+            subjects = Subject::all(client, &scan, began).await;
+        }
+        let mut unconfirmed = scan.unconfirmed;
         let dir = self.keep.clone().or_else(|| self.access.map_dir());
         let Self { from_start, nodes_keep, .. } = *self;
         let records = Records { dir, keep: self.keep.is_some(), from_start, nodes_keep };
@@ -168,6 +198,7 @@ impl Args {
             let reader = patient(client, PATIENCE).reader().with_shared_window();
             verdict = verdict.and(files.write_checksums(&reader, to).await);
         }
+        subjects.iter_mut().for_each(|it| it.files = files.as_ref().map(|report| report.files));
         let json = Json {
             sound: verdict.is_ok(),
             network: client.network().id().to_string(),
@@ -175,22 +206,12 @@ impl Args {
             ended: date(Timestamp::now()),
             quick: self.quick,
             unconfirmed: &unconfirmed,
+            collections: &subjects,
             histories: histories.as_ref().map(histories_json),
             copies: copies.as_ref().map(copies_json),
             files: files.as_ref(),
         };
-        let parts = [
-            histories.as_ref().map(histories_text),
-            copies.as_ref().map(copies_text),
-            files.as_ref().map(FixityReport::text),
-        ];
-        let mut text = String::from_iter(parts.into_iter().flatten());
-        if self.quick {
-            text += "\nQUICK: the copies were not checked, so damaged ones have been counted too";
-        }
-        if let Some(warning) = unconfirmed.warning() {
-            text = format!("UNCONFIRMED: {warning}\n{text}");
-        }
+        let text = json.text(histories.as_ref(), copies.as_ref());
         unconfirmed.warn();
         let kept =
             record.zip(copies.as_ref()).map_or(Ok(()), |(it, copies)| it.finish(&json, copies));

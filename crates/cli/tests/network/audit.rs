@@ -448,3 +448,29 @@ fn checksums_that_go_to_standard_output_join_the_report() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_report_names_the_collection_with_its_version_files_bytes_and_date() -> Result<()> {
+    let network = start("--nodes 5 --elders 4 --gateways 0");
+    let shell = Shell::of(&network);
+    shell.script(
+        "mkdir -p box/bag; echo one > box/bag/a; sectionstore put box --into sample --yes",
+    )?;
+    let link = shell.script("echo second > box/b; sectionstore put box --into sample --yes")?;
+    let whole = network.await_repair("every copy", || shell.json("audit"))?;
+    let collection = &whole["collections"][0];
+    assert!(collection["link"] == *link && collection["later_than_audit"] == false, "{whole}");
+    let title =
+        format!("Collection: sample, version 3 of {}", collection["published"].as_str().unwrap());
+    for (line, held) in [("audit", "3 files and folders"), ("audit sample", "2 files")] {
+        let text = shell.run(line)?;
+        assert!(text.starts_with("Audit from 20") && text.contains("PASSED"), "{text}");
+        assert!(text.contains(&format!("{title}\n  {held}, 11 B (11 bytes)\n  {link}")), "{text}");
+    }
+    let part = shell.run("audit sample@2/bag")?;
+    assert!(
+        part.contains("version 2 of") && part.contains("only \"bag\"\n  1 file, 4 B"),
+        "{part}"
+    );
+    Ok(())
+}
