@@ -6,6 +6,7 @@
 
 mod alerts;
 mod browser;
+mod closed_records;
 #[path = "../network/crafted.rs"]
 mod crafted;
 mod desk;
