@@ -12,7 +12,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 |---|---|
 | [bugs.md](bugs.md) | Every bug that was fixed up to 9196d54. Later ones have [a file each](#the-bugs-of-the-last-round). The open ones are in [docs/known-issues.md](../docs/known-issues.md). |
 | [bugs-of-0.4.0.md](bugs-of-0.4.0.md) | The bugs that independent tests found in 0.4.0 and in its fixes, a file each. |
-| [protocol-6.md](protocol-6.md) | A step to protocol 6 that was built and not landed. |
+| [protocol-6.md](protocol-6.md) | The step to protocol 6, and the brittle scenarios that it showed. |
 | [no-fix-is-possible.md](no-fix-is-possible.md) | A second reading of each argument that a bug cannot be fixed. |
 | [restored-tests.md](restored-tests.md) | Tests that were eased for 0.4.0, and are strict again. |
 | [cost-of-the-fixes.md](cost-of-the-fixes.md) | What the last round's fixes cost the commands in time, and what the latest cost in availability and formats. |

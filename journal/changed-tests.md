@@ -953,3 +953,9 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `deny_line_under_withdrawal`, and the like phase of the outside scenario `denied` | **Laxer:** `deny add` of a withdrawn folder fails, and must be repeated after the undo. The gateway no longer follows anything by itself. The successor demands the failure, 451 on the folder's paths throughout, and 451 for the file's link after the repeat. | not yet |
 | The outside scenarios `browsing`, `searched`, `denied` and the mishap of a denied path | They write the list with `deny add`, and are judged as before. The mishap denies each new file after its version. | not yet |
 | `a_small_upload_is_answered_within_a_minute…` | No longer expected to fail, and it also demands 503. | not yet |
+| `a_leaver_needs_four_proofs_…`, `a_read_hedges_past_hung_holders_…`, `assert_leaves_beside`, `restart_starved` | Their set-ups relied on [the luck of a seed](protocol-6.md#what-the-step-showed-of-the-simulator), and now make their case. The limits are the same. | not yet |
+| `the_order_at_a_source_…`, and its twin on faster links, renamed | 15 s where the busiest link needed 11 is now 15/11 of what that link needs, in three layouts. | not yet |
+| `fifty_newcomers_are_adults_…` | The limit of 3/2 is now for the mean of three layouts, and each must be under 2. **Laxer for one layout.** | not yet |
+| Two of `s26_…`, `repair_is_in_time_after_eight_neighbours_…` | Their nodes stop at protocol 5, which keeps their runs as they were. **The first two fail in the new layouts,** and one has a twin that is expected to fail. | not yet |
+| `a_re_founding_gives_no_number_a_second_time`, `owners_hear_…_after_a_second_re_founding_too`, `a_version_skips_only_the_numbers_…` | A new name in a re-founded section now skips, and an order no longer takes a list of names. | not yet |
+| Three tests of messages for a peer of protocol 4, and the relay's guest of 0.3.0 | That protocol is no longer spoken. `a_stopped_network_of_0_3_0_opens_in_place` has what it stored. | not yet |

@@ -204,7 +204,7 @@ and no more gaps than the scenario has ordered. It compares a version after a ga
 
 **Cost.** Numbers over a thousand million after every re-founding. Programs of 0.3.0 cannot open the earlier versions of such a name, nor be the first to publish to it, which breaks E84 for them: upgrade gateways and publishers first.
 
-**What stays open.**
+**What stayed open in 0.5.0.** [Protocol 6](../protocol-6.md) has closed the first two, and the last, as an order now seats only upgraded nodes.
 
 | a number gets a second meaning if | attempt | expected to fail |
 |---|---|---|

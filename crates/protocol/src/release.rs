@@ -18,7 +18,7 @@ use crate::Notices;
 /// The protocol of 0.3.0. Every history starts under its rules, whichever release founds it.
 pub const FIRST_PROTOCOL: u32 = 4;
 /// The newest protocol of this release.
-pub const PROTOCOL: u32 = 5;
+pub const PROTOCOL: u32 = 6;
 
 /// A program, as its node describes it. Nothing proves that it is what the node runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

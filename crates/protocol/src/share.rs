@@ -116,11 +116,6 @@ impl Share {
         Self::with_abroad(owner, cx.section.prefix(), cx.section.places(), copies, &abroad)
     }
 
-    /// For a peer of protocol 4, which knows of no copies abroad.
-    pub(crate) fn leave_out_abroad(&mut self) {
-        self.abroad = None;
-    }
-
     /// A prefix that contains the share.
     pub(crate) fn prefix(&self) -> Prefix {
         let abroad = self.abroad.as_ref().map(|area| area.prefix);

@@ -46,14 +46,17 @@ pub struct Storm {
 impl Storm {
     /// A calm network with all its chunks in place.
     pub fn world(&self, seed: u32, detail: Detail) -> (World, Vec<Address>) {
+        self.world_of(Setup { seed, detail, ..Setup::new(seed) })
+    }
+
+    /// The same, with `setup` for all that a storm does not set.
+    pub fn world_of(&self, setup: Setup) -> (World, Vec<Address>) {
         let Self { elders, spares, .. } = *self;
         let params = Params { elders, spares, chunk_kib: 1, ..Params::default() };
         let Bandwidth { up, down } = Bandwidth::HOME;
         let limits =
             Limits { capacity: None, upload: Some(up / WEIGHT), download: Some(down / WEIGHT) };
-        let setup =
-            Setup { seed, detail, params, limits, chunk_weight: WEIGHT, ..Setup::new(seed) };
-        let mut world = World::new(setup);
+        let mut world = World::new(Setup { params, limits, chunk_weight: WEIGHT, ..setup });
         // All at once, they would make one huge section before it could split.
         while let running = world.nodes().len()
             && running < self.nodes

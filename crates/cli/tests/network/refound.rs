@@ -187,7 +187,7 @@ fn a_cited_version_never_leads_to_other_bytes_after_a_re_founding() -> Result<()
     assert_eq!(Vec::from_iter(numbers), [STRIDE + 1, 1]);
     assert_eq!(shell.json("diff maps")?["differences"][0]["change"], "replaced");
     grant("later")?;
-    assert_eq!(put("later", "one")?["version"], 1);
+    assert_eq!(put("later", "one")?["version"], STRIDE + 1);
 
     // Its record and its file are on the old nodes, which may also be first to bring it back.
     network.restart(&rest)?;

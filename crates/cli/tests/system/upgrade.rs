@@ -28,14 +28,17 @@ fn node(index: usize) -> String {
     format!("node{index}")
 }
 
-fn shell_with_old_program() -> Result<Shell> {
+/// Makes `./old` the program of `commit`, or else the last release's.
+fn link_old_program(shell: &Shell, commit: Option<&str>) -> Result<()> {
     let build = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../testing/upgrade/build");
     let mut build = Command::new(build);
-    // 0.3.0, the last release with an earlier protocol.
-    build.arg("bbedf5e5");
-    let (shell, folder) = (Shell::new(), printed(build)?);
-    std::os::unix::fs::symlink(Path::new(&folder).join("sectionstore"), shell.path("old"))?;
-    Ok(shell)
+    build.args(commit);
+    shell.script(&format!("ln -sf '{}/sectionstore' old", printed(build)?)).map(drop)
+}
+
+fn shell_with_old_program() -> Result<Shell> {
+    let shell = Shell::new();
+    link_old_program(&shell, None).map(|()| shell)
 }
 
 impl Archive {
@@ -158,12 +161,14 @@ fn read(shell: &Shell, url: &str) -> Result<String> {
 }
 
 #[test]
-fn a_network_of_the_last_release_is_upgraded_at_once() -> Result<()> {
-    let shell = shell_with_old_program()?;
+fn a_stopped_network_of_0_3_0_opens_in_place() -> Result<()> {
+    let shell = Shell::new();
+    link_old_program(&shell, Some("bbedf5e5"))?;
     let mut archive = Archive::found(&shell)?;
     archive.stop("gateway", Signal::TERM)?;
     (0..NODES).try_for_each(|i| archive.stop(&node(i), Signal::TERM))?;
     (0..NODES).for_each(|i| archive.start(&shell, NEW, &node(i)));
+    link_old_program(&shell, None)?;
     archive.examine(&shell)
 }
 

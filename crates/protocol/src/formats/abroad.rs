@@ -23,10 +23,3 @@ pub fn check_samples(fixtures: &mut Fixtures, cast: &Cast) {
     assert!(notices.add_pieces(&pieces));
     check(fixtures, "abroad-notices", &[notices]);
 }
-
-#[test]
-fn a_peer_of_protocol_4_is_asked_about_a_share_without_its_part_abroad() {
-    let call = list_share(&Abroad::from_iter([ADDRESS]));
-    assert_eq!(call.encode_in(4), codec::encode(&list_share(&Abroad::default())));
-    assert_eq!(wire::Call::decode_in(5, &call.encode_in(5)), Ok(call));
-}

@@ -40,7 +40,7 @@ pub fn entries(cast: &mut Cast) -> (Vec<Entry>, Section) {
     let merged = decide(&zero, Change::CommitMerge { sealed, reports }).remove(0);
     let refounding = cast
         .proposal(&merged, 1..5)
-        .approve_closing(&cast.network, cast.root(), 1, [], &[])
+        .approve_under(&cast.network, cast.root(), 1, FIRST_PROTOCOL)
         .unwrap();
     let section = refounding.refounded().unwrap();
     entries.push(refounding);

@@ -285,12 +285,3 @@ fn forked(parts: &Parts) -> wire::Reply {
     let response = wire::Response::Forked { correction, conflicts };
     wire::Reply { tip: parts.section.tip(), response }
 }
-
-#[test]
-fn a_peer_of_protocol_4_gets_a_forked_sections_proof_as_a_plain_one() {
-    let reply = forked(&Parts::new());
-    let wire::Response::Forked { correction, .. } = reply.response.clone() else { unreachable!() };
-    let read_in = |protocol| wire::Reply::decode_in(protocol, &reply.encode_in(protocol)).unwrap();
-    assert_eq!(read_in(4).response, wire::Response::Map(correction));
-    assert_eq!(read_in(5), reply);
-}

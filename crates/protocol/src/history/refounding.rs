@@ -18,9 +18,8 @@ use super::{
     Invalid, Join, Member, Role, Section, Slot, State,
 };
 use crate::crypto::Statement;
-use crate::names::Name;
 use crate::release::PROTOCOL;
-use crate::{Address, Contact, Hash, Network, Prefix, PublicKey, SecretKey, Signature};
+use crate::{Address, Hash, Network, Prefix, PublicKey, SecretKey, Signature};
 
 /// The generations between two re-foundings. A section makes under 100,000 entries a year.
 pub const JUMP: Generation = 1_000_000_000;
@@ -159,31 +158,24 @@ impl RefoundingProposal {
         known.map(|section| section.refounding_number()).max().unwrap_or(0).saturating_add(1)
     }
 
-    /// The collections that the stopped states know of.
-    pub fn names(&self) -> impl Iterator<Item = &Name> {
-        self.stopped.iter().flat_map(|section| section.collections()).map(|(name, _)| name)
-    }
-
-    /// [`Self::approve_closing`] for a root that knows of no other names than [`Self::names`].
+    /// Has the `root` approve it. The `number` must be higher than any that the root has used. The section
+    /// starts under this program's rules, so every candidate must know them.
     pub fn approve(
         &self,
         network: &Network,
         root: &SecretKey,
         number: u32,
     ) -> Result<Entry, Invalid> {
-        self.approve_closing(network, root, number, self.names(), &[])
+        self.approve_under(network, root, number, PROTOCOL)
     }
 
-    /// Has the `root` approve it. The `number` must be higher than any that the root has used. It
-    /// [closes the numbers](State::closed_numbers) of `names`, which should be all that were ever granted.
-    /// That takes the rules of protocol 5, so it starts on the newest that all of the candidates' `contacts` know.
-    pub fn approve_closing<'a>(
+    /// [`Self::approve`], as a program of this `protocol` did it.
+    pub(crate) fn approve_under(
         &self,
         network: &Network,
         root: &SecretKey,
         number: u32,
-        names: impl IntoIterator<Item = &'a Name>,
-        contacts: &[Contact],
+        protocol: u32,
     ) -> Result<Entry, Invalid> {
         if number < self.least_number() {
             return Err(Invalid::Stale);
@@ -205,10 +197,9 @@ impl RefoundingProposal {
             state.splits.last().copied().unwrap_or((network.id(), generation - 1));
         let term = |since| Authority { prefix, since, origin, seats: seats.clone() }.into();
         (state.generation, state.authority) = (generation, term(generation));
-        names.into_iter().for_each(|name| state.close_numbers(network, name));
-        let known = contacts.iter().map(|contact| contact.release.protocol.min(PROTOCOL)).min();
-        state.protocol = state.protocol.max(known.unwrap_or(0));
-        state.shed();
+        state.protocol = state.protocol.max(protocol);
+        state.close_all_numbers(network);
+        state.shed(network);
 
         let consent_of =
             |key| self.candidates.iter().find(|c| c.join.key == key).map(|c| c.consent);

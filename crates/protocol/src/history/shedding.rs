@@ -5,12 +5,12 @@
 //! has grown too large forgets things, the least harmful first. It takes thousands of invites to get there.
 
 use super::{Role, State};
-use crate::{Address, codec};
+use crate::{Address, Network, codec};
 
 impl State {
     /// Brings the state within [`Self::MAX_BYTES`]. It keeps every name and elder, and as many members as a
     /// section admits.
-    pub(super) fn shed(&mut self) {
+    pub(super) fn shed(&mut self, network: &Network) {
         if self.excess() == 0 {
             return;
         }
@@ -24,7 +24,8 @@ impl State {
         self.shed_members(Role::Newcomer);
         // The steward can still revoke their invites.
         let bans = self.excess().div_ceil(size_of::<Address>());
-        (0..bans).for_each(|_| _ = self.banned.pop_last());
+        let nodes = &self.banned - &self.lasting_marks(network);
+        nodes.iter().rev().take(bans).for_each(|node| _ = self.banned.remove(node));
         // They keep their chunks, and come back with them.
         self.shed_members(Role::Adult);
     }

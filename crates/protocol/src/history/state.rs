@@ -276,7 +276,7 @@ impl State {
         } else if !self.is_sibling(other) {
             None
         } else if self.prefix().is_one_child() {
-            Some(Observation::SiblingWaits)
+            (!self.would_reopen_numbers_in(other)).then_some(Observation::SiblingWaits)
         } else {
             (other.sealed && self.believes_refoundings_of(other))
                 .then(|| Observation::SiblingSealed(other.head()))

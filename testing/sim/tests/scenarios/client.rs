@@ -53,8 +53,12 @@ fn a_read_with_a_current_map_is_one_round_trip() {
 #[test]
 fn a_read_hedges_past_hung_holders_and_then_avoids_them() {
     let (mut world, client, chunk) = stocked(2);
-    let hung = world.holders(&chunk)[..4].to_vec();
-    hide(&mut world, client, &hung);
+    // The holder that the client prefers must be among them.
+    let reads = world.record(move |e| e.from == client && e.kind == Kind::Read);
+    time_read(&mut world, client, chunk);
+    let (preferred, mut hung) = (reads.take()[0].to, world.holders(&chunk));
+    hung.sort_by_key(|holder| *holder != preferred);
+    hide(&mut world, client, &hung[..4]);
     (0..100).for_each(|_| assert!(time_read(&mut world, client, chunk) < secs(3)));
     assert!((1..=8).contains(&world.client(client).stats().hedges));
 }

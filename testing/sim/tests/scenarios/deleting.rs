@@ -78,6 +78,13 @@ fn a_leaver_needs_four_proofs_and_needs_them_again_if_a_prover_goes_first() {
     let [first, _] = [new[1], new[2]].map(|node| world.drop_messages(mute(node)));
     world.leave(new[0]);
     world.run_for(secs(40));
+    // A dropped proof is waited for, for up to a minute.
+    let (leaver, prover) = (new[0], new[1]);
+    let asks = world.record(move |e| {
+        (e.from, e.to) == (leaver, prover)
+            && matches!(e.message.custody(), Some(Request::Prove { .. }))
+    });
+    world.step_until("it asks again", secs(65), |_| asks.count() > 0);
     assert!(world.is_member(new[0]) && is_owing(&world, new[0]));
 
     let undecided = world.drop_messages(|e| e.kind == Kind::Consensus);

@@ -13,7 +13,7 @@ use sectionstore_sim::{
     millis, secs,
 };
 
-use crate::refounding::{approve, approve_as, approve_closing, behead, deliver, quarters, replace};
+use crate::refounding::{approve, approve_as, behead, deliver, quarters, replace};
 use crate::revocation::revoke;
 use crate::words::*;
 
@@ -351,7 +351,7 @@ fn refounded_behind_its_versions() -> (World, Vec<StampedVersion>, Vec<HostId>) 
     await_removal(&mut world, &survivors);
     (0..2).for_each(|_| publish(&mut world, client, "maps", &mut chain));
     publish(&mut world, client, "plans", &mut Vec::new());
-    let entry = approve_closing(&mut world, &section, &survivors, 1, &["plans"]);
+    let entry = approve(&mut world, &section, &survivors);
     deliver(&mut world, entry, survivors[0]);
     await_removal(&mut world, &away);
     assert_eq!(head(&mut world, "maps"), Some(chain[0].version.head()));
@@ -401,7 +401,7 @@ fn a_re_founding_gives_no_number_a_second_time() {
     }
     let mut later = Vec::new();
     publish(&mut world, client, "granted-later", &mut later);
-    assert_eq!(later[0].version.number, 1);
+    assert_eq!(later[0].version.number, STRIDE + 1, "the old elders may give it a version 1");
 
     let undone = await_return(&mut world, &chain);
     assert!(world.missed_versions.contains(&undone));
@@ -587,7 +587,7 @@ fn owners_hear_of_versions_that_stay_out_after_a_second_re_founding_too() {
     let (network, steward) = (world.network(), world.cast().steward());
     let live = Grant::issue(network, steward, key("grant", 1));
     let live = live.for_name(network, steward, "plans".parse().unwrap());
-    let plans = live.version(network, None, "link".into(), 0).unwrap();
+    let plans = live.version_above(network, STRIDE, None, "link".into(), 0).unwrap();
     let (section, survivors) = (root(&world), adults(&world));
     let mut survivors = Vec::from_iter(survivors.into_iter().filter(|node| !away.contains(node)));
     survivors.truncate(4);

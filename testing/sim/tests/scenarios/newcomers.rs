@@ -69,8 +69,17 @@ fn link_time(world: &World, chunks: &[Address], newcomers: &[HostId], links: u64
 }
 
 #[test]
+#[ignore = "slow: .ci/run runs it"]
 fn fifty_newcomers_are_adults_within_twice_the_time_that_the_links_need() {
-    let (mut world, chunks, newcomers) = crowd(1);
+    let ratios = [1, 2, 3].map(promote_fifty);
+    assert!(ratios.iter().all(|ratio| *ratio < 2.0), "{ratios:?}");
+    // They take seven quarters of it if they do not serve each other. One layout can come close to that.
+    assert!(ratios.iter().sum::<f64>() / 3.0 < 1.5, "{ratios:?}");
+}
+
+/// Gives the time of the last promotion, as a multiple of what the links need.
+fn promote_fifty(seed: u32) -> f64 {
+    let (mut world, chunks, newcomers) = crowd(seed);
     lose_seven(&mut world, &chunks);
     let repair = world.await_repair();
     let waiting = Vec::from_iter(newcomers.iter().copied().filter(|node| !world.is_adult(*node)));
@@ -78,12 +87,11 @@ fn fifty_newcomers_are_adults_within_twice_the_time_that_the_links_need() {
         secs(25) + repair + promotions(&mut world, &chunks, waiting).pop().unwrap_or_default();
     let needed = link_time(&world, &chunks, &newcomers, 30 * LINK.up);
     println!("repair took {repair:?}, the last promotion {last:?}, and the links need {needed:?}");
-    // They take seven quarters of it if they do not serve each other.
-    assert!(last < needed * 3 / 2);
     world.run_until("every keeper has its copies", secs(180), |world| {
         let has = |chunk| nearest(world, chunk, 11).iter().all(|node| world.disk(*node).has(chunk));
         chunks.iter().all(has)
     });
+    last.div_duration_f64(needed)
 }
 
 /// If all advanced in step, the first would be an adult no sooner than the last.

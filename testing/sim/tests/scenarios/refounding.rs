@@ -35,16 +35,6 @@ fn sign(
     nodes: &[HostId],
     number: u32,
 ) -> Approved {
-    let contacts = add_consents(world, &mut proposal, nodes);
-    (proposal.approve(world.network(), world.cast().root(), number).unwrap(), contacts)
-}
-
-/// Gives the contacts of the `nodes`.
-fn add_consents(
-    world: &mut World,
-    proposal: &mut RefoundingProposal,
-    nodes: &[HostId],
-) -> Vec<Contact> {
     let mut contacts = Vec::new();
     for (node, consent_status) in nodes.iter().zip(consent_statuses(world, nodes)) {
         let ConsentStatus::Consents(said) = consent_status else {
@@ -53,7 +43,7 @@ fn add_consents(
         proposal.candidates.push(said.0);
         contacts.push(said.1);
     }
-    contacts
+    (proposal.approve(world.network(), world.cast().root(), number).unwrap(), contacts)
 }
 
 fn proposal(section: &Section) -> RefoundingProposal {
@@ -73,24 +63,8 @@ pub fn approve_as(
     survivors: &[HostId],
     number: u32,
 ) -> Approved {
-    approve_closing(world, section, survivors, number, &[])
-}
-
-/// The same by a root whose ledger has the `granted` names.
-pub fn approve_closing(
-    world: &mut World,
-    section: &Section,
-    survivors: &[HostId],
-    number: u32,
-    granted: &[&str],
-) -> Approved {
     wait(world, survivors);
-    let mut proposal = proposal(section);
-    let contacts = add_consents(world, &mut proposal, survivors);
-    let granted = Vec::from_iter(granted.iter().map(|name| name.parse().unwrap()));
-    let names = proposal.names().chain(&granted);
-    let (network, root) = (world.network(), world.cast().root());
-    (proposal.approve_closing(network, root, number, names, &contacts).unwrap(), contacts)
+    sign(world, proposal(section), survivors, number)
 }
 
 /// One member is told, and the others must hear it from that one.

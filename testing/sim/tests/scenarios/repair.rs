@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::time::Duration;
 
 use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::wire::{Priority, Request, Response, custody};
@@ -68,7 +69,7 @@ fn s26_a_storm_loses_nothing_evicts_nobody_and_moves_little_more_than_is_missing
 #[test]
 fn s26_last_copies_go_first_and_few_chunks_are_in_flight() {
     let storm = Storm { nodes: 40, chunks_each: 400, spares: 0, ..STORM };
-    let (mut world, chunks) = storm.world(26, Detail::Nothing);
+    let (mut world, chunks) = storm.world_of(first_layout(26));
     let (in_flight, most) = (Rc::new(RefCell::new(BTreeMap::<_, i32>::new())), 16);
     world.filter(move |e| {
         let mut in_flight = in_flight.borrow_mut();
@@ -113,10 +114,21 @@ fn s26_last_copies_go_first_and_few_chunks_are_in_flight() {
 #[test]
 #[ignore = "slow: .ci/run runs it"]
 fn s26_after_thirty_crowded_deaths_few_fifth_copies_take_a_link_from_last_ones() {
+    assert_few_fifth_copies_are_early(first_layout);
+}
+
+/// Open: journal/protocol-6.md. One copy in four goes to the askers in turn, whatever they need.
+#[test]
+#[should_panic(expected = "too many are early")]
+fn few_fifth_copies_take_a_link_from_last_ones_in_other_layouts_too() {
+    assert_few_fifth_copies_are_early(Setup::new);
+}
+
+fn assert_few_fifth_copies_are_early(setup: fn(u32) -> Setup) {
     let (mut last, mut early) = (0, 0);
     for seed in 26..30 {
         let storm = Storm { nodes: 80, spares: 0, ..STORM };
-        let (mut world, chunks) = storm.world(seed, Detail::Nothing);
+        let (mut world, chunks) = storm.world_of(Setup { seed, ..setup(seed) });
         crowded_victims(&world, &chunks).into_iter().for_each(|node| world.kill(node));
         let left_with = |world: &World, copies| {
             Vec::from_iter(chunks.iter().copied().filter(|c| world.keepers(c).len() == copies))
@@ -136,7 +148,7 @@ fn s26_after_thirty_crowded_deaths_few_fifth_copies_take_a_link_from_last_ones()
     }
     // Some are early: not everybody learns of a death at once.
     println!("{early} fifth copies were sent by nodes that had some of the {last} last ones");
-    assert!(early * 7 < last);
+    assert!(early * 7 < last, "too many are early");
 }
 
 /// Up to thirty adults without a seat, as close together as leaves each chunk two copies.
@@ -481,8 +493,9 @@ fn an_adult_that_is_alone_in_its_half_gets_chunks_that_only_far_adults_have() {
 }
 
 /// A source goes by a chunk's real length, so small chunks with a weight never fill its window.
-fn assert_full_chunks_are_repaired(link: Bandwidth, within_secs: u64) {
-    let mut setup = Setup::new(1).one_section(7);
+/// Gives the time, and how long the busiest source's link has needed for its part.
+fn repair_full_chunks(seed: u32, link: Bandwidth) -> (Duration, Duration) {
+    let mut setup = Setup::new(seed).one_section(7);
     setup.params.spares = 6;
     let mut world = World::grown(setup, 40);
     let chunks = world.stock(400, 1 << 20);
@@ -491,20 +504,30 @@ fn assert_full_chunks_are_repaired(link: Bandwidth, within_secs: u64) {
     lost.sort_by_key(|node| world.address(*node).distance(&chunks[0]));
     world.nodes().into_iter().for_each(|node| world.set_bandwidth(node, link));
     remove(&mut world, &lost[..9]);
-    world.run_until("every holder has its chunks", secs(within_secs), |world| {
+    let sent = world.record(|e| copied_chunk(e).is_some());
+    let took = world.run_until("every holder has its chunks", World::REPAIR_TIME, |world| {
         let has = |chunk| world.holders(chunk).iter().all(|node| world.disk(*node).has(chunk));
         chunks.iter().all(has)
     });
+    let sent = sent.take();
+    let by = |node| sent.iter().filter(|e| e.from == node).count() as u64;
+    let most = world.nodes().into_iter().map(by).max().unwrap();
+    (took, millis(most * (1000 << 20) / link.up))
 }
 
-/// Sources that send all that they are asked for at once take 11 s.
+/// Sources that send all that they are asked for at once keep the busiest link full. The addresses decide
+/// whether that takes 2 s or 40.
 #[test]
 fn the_order_at_a_source_does_not_slow_the_repair_of_full_chunks() {
-    assert_full_chunks_are_repaired(Bandwidth::HOME, 15);
+    for seed in 1..4 {
+        let (took, needed) = repair_full_chunks(seed, Bandwidth::HOME);
+        assert!(took <= needed * 15 / 11, "{took:?}, where the link needs {needed:?}");
+    }
 }
 
 /// Without a limit, a source does not know how fast its link is.
 #[test]
-fn nor_does_it_on_links_of_320_mbit() {
-    assert_full_chunks_are_repaired(Bandwidth { up: 40_000_000, down: 40_000_000 }, 4);
+fn the_order_at_a_source_does_not_slow_the_repair_on_links_of_320_mbit() {
+    let (took, _) = repair_full_chunks(1, Bandwidth { up: 40_000_000, down: 40_000_000 });
+    assert!(took <= secs(4), "{took:?}");
 }

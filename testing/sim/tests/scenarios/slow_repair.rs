@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use sectionstore_protocol::wire::{Priority, Refusal, Response, custody};
 use sectionstore_protocol::{Address, Params, Prefix};
-use sectionstore_sim::{Bandwidth, Detail, Envelope, HostId, Kind, Setup, Storm, World, secs};
+use sectionstore_sim::{Bandwidth, Envelope, HostId, Kind, Setup, Storm, World, secs};
 
 use crate::words::*;
 
@@ -21,10 +21,10 @@ fn time_to_repair(world: &mut World, lost: &[HostId], worst: Duration) -> Durati
     world.now() - start
 }
 
-fn lose_neighbours(count: usize, nodes: usize, worst: Duration) -> Duration {
+fn lose_neighbours(setup: Setup, count: usize, nodes: usize, worst: Duration) -> Duration {
     let (spares, chunks_each) = (Params::default().spares, 3000);
     let storm = Storm { nodes, chunks_each, elders: 19, spares, kills: 0, together: 0, reads: 0 };
-    let (mut world, chunks) = storm.world(26, Detail::Nothing);
+    let (mut world, chunks) = storm.world_of(setup);
     let lost = nearest(&world, &chunks[0], count);
     assert!(lost.iter().filter(|node| world.is_elder(**node)).count() <= 6, "no quorum is left");
     time_to_repair(&mut world, &lost, worst)
@@ -33,14 +33,14 @@ fn lose_neighbours(count: usize, nodes: usize, worst: Duration) -> Duration {
 /// A drop of 5% can take six neighbours.
 #[test]
 fn repair_is_in_time_after_six_neighbours_have_gone_at_once() {
-    lose_neighbours(6, 24, World::REPAIR_TIME);
+    lose_neighbours(Setup::new(26), 6, 24, World::REPAIR_TIME);
 }
 
 /// Open: journal/bugs/large-drops.md. The few that are left must send gigabytes over home links.
 #[test]
 #[should_panic(expected = "repair is late")]
 fn repair_is_in_time_after_eight_neighbours_have_gone_at_once() {
-    let took = lose_neighbours(8, 48, secs(420));
+    let took = lose_neighbours(first_layout(26), 8, 48, secs(420));
     assert!(took <= World::REPAIR_TIME, "repair is late: {took:?}");
 }
 

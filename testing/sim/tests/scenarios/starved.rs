@@ -51,6 +51,8 @@ fn starve(world: &mut World, permille: u32) -> Duration {
 /// talked with, and those of them that it has talked with about chunks.
 fn restart_starved(permille: u32) -> (Duration, usize, usize) {
     let mut world = one_section(0, 13, NODES);
+    // Until they have fetched the entries that they skipped as they joined, each from any member.
+    world.run_for(secs(60));
     world.stock(1000, 64);
     let (start, sent) = (world.now(), world.record(|e| e.message.response().is_none()));
     world.nodes().into_iter().for_each(|node| world.restart(node));

@@ -564,7 +564,11 @@ fn assert_leaves_beside(fault: fn(&mut World, HostId, Address)) {
             world.ask(leaver, custody::Request::Stamp { address: chunk }.into()).unwrap();
             assert!(world.disk(leaver).set_aside().any(|it| it.0 == chunk));
         }
-        keepers[..2].iter().for_each(|holder| fault(&mut world, *holder, chunk));
+        // Two of the four elders would stop the section, and could then never be removed.
+        let leaves_a_quorum =
+            |other: &&HostId| !(world.is_elder(keepers[0]) && world.is_elder(**other));
+        let second = *keepers[1..5].iter().find(leaves_a_quorum).unwrap();
+        [keepers[0], second].into_iter().for_each(|holder| fault(&mut world, holder, chunk));
         world.leave(leaver);
         world.run_until("it has left", secs(600), |world| !world.is_member(leaver));
         world.kill(leaver);

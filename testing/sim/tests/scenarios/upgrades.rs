@@ -7,6 +7,7 @@ use sectionstore_protocol::release::PROTOCOL;
 use sectionstore_protocol::wire::NoteBody;
 use sectionstore_sim::{HostId, Setup, World, secs};
 
+use crate::refounding::{approve, behead, deliver};
 use crate::words::*;
 
 const NEXT: u32 = PROTOCOL + 1;
@@ -100,4 +101,34 @@ fn sections_under_different_rules_merge_and_go_on_under_the_merge_targets() {
         assert_eq!(root(&world).protocol, merged);
         assert_works(&mut world);
     }
+}
+
+/// Under the rules of 5, a new name would get a version 1, which the deposed elders may have given too.
+#[test]
+fn a_re_founded_section_merges_only_once_its_target_has_the_rules_of_6() {
+    let mut world = sides(Setup { protocol: 5, ..Setup::new(4).sections(4, 8, 7) }, [9, 8]);
+    let restart = |world: &mut World, side| {
+        for node in nodes_under(world, prefix(side)) {
+            world.restart_running(node, 6);
+            world.run_for(secs(1));
+        }
+    };
+    restart(&mut world, "1");
+    world.calm_down();
+    let stopped = world.sections()[1].clone();
+    let survivors = behead(&mut world, &stopped, 2).1;
+    let order = approve(&mut world, &stopped, &survivors);
+    deliver(&mut world, order, survivors[0]);
+    world.run_for(secs(600));
+    let sections = world.sections();
+    let sides = sections.iter().map(|it| (it.protocol, it.prepared_merge, it.sealed));
+    assert_eq!(Vec::from_iter(sides), [(5, Some(0), false), (6, Some(0), false)]);
+    let client = world.add_client();
+    let chunks = world.save(client, 20);
+    read_all(&mut world, client, &chunks);
+
+    restart(&mut world, "0");
+    world.run_until("they merge", secs(120), |world| world.sections().len() == 1);
+    assert_eq!(root(&world).protocol, 6);
+    assert_works(&mut world);
 }

@@ -16,6 +16,12 @@ pub fn one_section(seed: u32, elders: u8, nodes: usize) -> World {
     World::grown(Setup::new(seed).one_section(elders), nodes)
 }
 
+/// Every entry at a network's start gives a seed other addresses. This has those for which a scenario's limit
+/// was chosen, as its nodes stop at protocol 5. Custody does not depend on that. See journal/protocol-6.md.
+pub fn first_layout(seed: u32) -> Setup {
+    Setup { protocol: 5, ..Setup::new(seed) }
+}
+
 /// A calm network with so many nodes under 0 and under 1.
 pub fn sides(setup: Setup, counts: [usize; 2]) -> World {
     let mut world = World::new(setup);

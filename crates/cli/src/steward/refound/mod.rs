@@ -14,8 +14,9 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, stream};
 use sectionstore_client::Client;
 use sectionstore_protocol::history::{Entry, RefoundingProposal, Section};
+use sectionstore_protocol::release::PROTOCOL;
 use sectionstore_protocol::wire::{Reply, Request};
-use sectionstore_protocol::{Contact, Name, Notices, Peer, Prefix, codec};
+use sectionstore_protocol::{Contact, Notices, Peer, Prefix, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -24,7 +25,7 @@ use tokio::time::sleep;
 use self::gather::{Gatherer, SECTIONS_AT_ONCE, ask};
 use super::folder::{RootKey, Steward, StewardDir};
 use super::sign::Sign;
-use super::{ledger, steps};
+use super::steps;
 use crate::access::Access;
 use crate::console::{Console, count, note, program, quoted};
 use crate::secret;
@@ -215,11 +216,6 @@ impl Args {
         let mut number =
             ready().map(|plan| plan.least_number.saturating_sub(1)).fold(used, u32::max);
 
-        // The stopped states lack a name whose every version is undone.
-        let granted = ledger::grants(&self.folder.dir)?.into_iter().filter_map(|entry| entry.name);
-        let granted = granted.map(|name| name.parse()).collect::<Result<Vec<Name>, _>>();
-        let granted = granted.context("a name in the ledger is damaged")?;
-
         ready().for_each(|plan| explain(&plan.what));
         if ready().next().is_some() {
             note(
@@ -228,8 +224,8 @@ impl Args {
                  that only absent nodes have are missing until they return.",
             );
             note(
-                "Upgrade every gateway and publisher that still runs 0.3.0 first: it cannot open a name's \
-                 earlier versions once their numbers have skipped.",
+                "Upgrade every publisher and gateway that still runs 0.5.0 first: it cannot give a new \
+                 collection its first version there.",
             );
             ensure!(self.yes, "nothing was signed: if the elders will never return, add --yes");
         }
@@ -243,9 +239,13 @@ impl Args {
                 invites.all(|invite| notices.is_live(invite, notices) != Some(false)),
                 "it would seat a node whose invite is revoked: announce that, and gather again"
             );
+            ensure!(
+                contacts.iter().all(|contact| contact.release.knows_rules(PROTOCOL)),
+                "it would seat a node of an earlier release: gather again with this program"
+            );
             number = number.checked_add(1).context("the numbers are used up")?;
-            let names = what.names().chain(&granted);
-            let what = (what.approve_closing(network, &root, number, names, &contacts))
+            let what = what
+                .approve(network, &root, number)
                 .context("the consents do not hold for this network: gather again")?;
             let notices = missed::notices(&steward, &theirs);
             Ok(Plan { what, least_number, contacts, others, notices })

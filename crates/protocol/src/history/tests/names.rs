@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use super::*;
 use crate::names::{STRIDE, StampedVersion, Version, most_names};
-use crate::{Contact, Name, Release};
 
 fn publish(versions: &[&StampedVersion]) -> Change {
     let versions = versions.iter().copied().cloned().collect();
@@ -145,16 +144,12 @@ fn a_version_skips_only_the_numbers_that_an_order_has_closed_and_only_from_proto
     let first = cast.version("maps", None, "one");
     let section = next(&cast, &section, publish(&[&first]));
     let (proposal, network) = (cast.proposal(&section, 1..5), &cast.network);
-    let approve = |names: &[_], protocols: [u32; 2]| {
-        let contacts = protocols.map(|protocol| {
-            let release = Release { protocol, ..Release::OWN };
-            Contact::running(network, &key("node", 1), Default::default(), 1, release)
-        });
-        proposal.approve_closing(network, cast.root(), 3, names, &contacts).unwrap()
-    };
-    let maps = std::slice::from_ref(&first.version.name);
+    let approve = |protocol| proposal.approve_under(network, cast.root(), 3, protocol).unwrap();
     // 0.3.0 closes no numbers, and cannot judge a skip.
-    let (order, bare, old) = (approve(maps, [5, 5]), approve(&[], [5, 5]), approve(maps, [5, 4]));
+    let (order, old) = (approve(5), approve(4));
+    // Nor are its numbers closed once the section has moved on.
+    let mut bare = old.refounded().unwrap();
+    Arc::make_mut(&mut bare.state).protocol = 6;
     let after = |order: &Entry| section.advance(network, order).unwrap().remove(0);
     let skipping = |name, strides, previous: Option<&Version>| {
         let grant = cast.grant_for(name);
@@ -162,7 +157,7 @@ fn a_version_skips_only_the_numbers_that_an_order_has_closed_and_only_from_proto
     };
     let second = skipping("maps", 3, Some(&first.version));
     assert_eq!(after(&order).closed_numbers(network, &first.version.name), 3 * STRIDE);
-    for unclosed in [&section, &after(&old), &after(&bare)] {
+    for unclosed in [&section, &after(&old), &bare] {
         assert_eq!(judge(&cast, unclosed, publish(&[&second])), Err(Invalid::NotNext));
     }
     let rival = cast.version("maps", None, "rival").version;
@@ -187,34 +182,45 @@ fn a_version_skips_only_the_numbers_that_an_order_has_closed_and_only_from_proto
     assert_eq!(judge(&cast, &section, publish(&[&again])), Err(Invalid::NotNext));
 }
 
-/// A section after an order with the number 3, whose root knows of these `names`.
-fn refounded(names: &[Name]) -> (Cast, Section) {
+/// A section after an order with the number 3, which has `maps` in it if that `is_known`.
+fn refounded(is_known: bool) -> (Cast, Section) {
     let (mut cast, mut section) = grown(SMALL, 5);
-    Arc::make_mut(&mut section.state).protocol = Release::OWN.protocol;
-    let proposal = cast.proposal(&section, 1..5);
-    let order = proposal.approve_closing(&cast.network, cast.root(), 3, names, &[]).unwrap();
+    if is_known {
+        section = next(&cast, &section, publish(&[&cast.version("maps", None, "one")]));
+    }
+    let order = cast.proposal(&section, 1..5).approve(&cast.network, cast.root(), 3).unwrap();
     (cast, order.refounded().unwrap())
 }
 
-/// Open: journal/bugs/refounding-drops-versions.md. The deposed elders may give it a version 1 too.
+/// The deposed elders may give it a version 1 too.
 #[test]
-#[should_panic(expected = "maps@1 can get a second meaning")]
 fn a_name_that_the_order_has_not_heard_of_skips_too() {
-    let (cast, section) = refounded(&[]);
-    let first = cast.version("maps", None, "one").version;
-    assert!(section.is_closed(&cast.network, &first), "maps@1 can get a second meaning");
+    let (cast, section) = refounded(false);
+    let (network, first) = (&cast.network, cast.version("maps", None, "one"));
+    assert!(section.is_closed(network, &first.version), "maps@1 can get a second meaning");
+    let skipping = |previous| {
+        cast.grant_for("maps")
+            .version_above(network, 3 * STRIDE, previous, "two".into(), 0)
+            .unwrap()
+    };
+    assert_eq!(judge(&cast, &section, publish(&[&skipping(None)])), Ok(()));
+
+    // The deposed elders' version 1 comes back, and they may have decided a version 2 as well.
+    let section = next(&cast, &section, publish(&[&first]));
+    let second = cast.version("maps", Some(&first.version), "two").version;
+    assert!(section.is_closed(network, &second));
+    assert_eq!(judge(&cast, &section, publish(&[&skipping(Some(&first.version))])), Ok(()));
 }
 
-/// Open: journal/bugs/refounding-drops-versions.md.
 #[test]
-#[should_panic(expected = "the mark is shed")]
 fn a_state_that_sheds_bans_keeps_its_closed_numbers() {
-    let (cast, mut section) = refounded(&["maps".parse().unwrap()]);
+    let (cast, mut section) = refounded(true);
     let first = cast.version("maps", None, "one").version;
     assert!(section.is_closed(&cast.network, &first));
     let low =
         |n: u32| Address(std::array::from_fn(|at| n.unbounded_shr(8 * (31 - at as u32)) as u8));
     Arc::make_mut(&mut section.state).banned.extend((0..13_000).map(low));
     let shed = next(&cast, &section, Change::empty());
+    assert!(shed.banned.len() < 13_000);
     assert!(shed.is_closed(&cast.network, &first), "the mark is shed");
 }
