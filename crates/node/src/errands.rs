@@ -84,8 +84,7 @@ impl Errands {
 
     /// Whether this member of the node's section says that it is at work, and is not about to restart.
     ///
-    /// Members have no other use for each other's stock. So the question needs no message of its own, and
-    /// 0.3.0, which never restarts by itself, gives the right answer.
+    /// Members have no other use for each other's stock. So the question needs no message of its own.
     pub async fn can_count_on(&self, member: Peer, timeout: Duration) -> bool {
         let answer = self.call(member, custody::Request::Stock.into(), timeout).await;
         matches!(answer, Some(Response::Custody(custody::Response::Stock(_))))

@@ -45,7 +45,7 @@ pub(crate) struct Area<Surrounded = bool> {
     is_surrounded: Surrounded,
 }
 
-/// The end of a share in a message. Protocol 4 has a `bool` here, which is encoded as the first two are.
+/// The end of a share in a message.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Ending {
     Open,

@@ -244,7 +244,7 @@ fn start_of<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
 fn mutants_of_each_releases_files_give_what_was_stored_or_nothing() {
     use sectionstore_fixtures::{mutate, path};
 
-    for release in ["53fe7d7", "9196d54", "bbedf5e5"] {
+    for release in ["53fe7d7", "9196d54", "bbedf5e5", "b6394a00"] {
         let (dir, mut tar) = (tempfile::tempdir().unwrap(), std::process::Command::new("tar"));
         tar.arg("xf").arg(path(&format!("rescue-{release}.tar.gz"))).current_dir(&dir);
         assert!(tar.status().unwrap().success());

@@ -63,9 +63,20 @@ fn every_record_of_each_release_comes_back_and_its_folder_is_left_as_it_is() -> 
     Ok(())
 }
 
+/// Its `put` has listed each link.
+#[test]
+fn every_record_of_0_5_0_comes_back_without_its_link_being_given() -> Result<()> {
+    let shell = unpack("b6394a00")?;
+    let before = shell.script(FINGERPRINT)?;
+    shell.run("rescue node -o out")?;
+    has_records(&shell, "folder large medium short small")?;
+    assert_eq!(shell.script(FINGERPRINT)?, before);
+    Ok(())
+}
+
 #[test]
 fn a_name_comes_back_with_its_earlier_files_and_without_what_is_withdrawn() -> Result<()> {
-    for release in ["9196d54", "bbedf5e5"] {
+    for release in ["9196d54", "bbedf5e5", "b6394a00"] {
         let shell = unpack(release)?;
         let report = shell.json("rescue node -o out")?;
         assert_eq!(paths(&report["withdrawn"]), ["out/census/1911/private"], "{report}");

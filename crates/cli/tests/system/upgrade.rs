@@ -162,8 +162,23 @@ fn read(shell: &Shell, url: &str) -> Result<String> {
 
 #[test]
 fn a_stopped_network_of_0_3_0_opens_in_place() -> Result<()> {
+    opens_in_place(Some("bbedf5e5"))
+}
+
+#[test]
+fn a_stopped_network_of_0_4_0_opens_in_place() -> Result<()> {
+    opens_in_place(Some("71c9db53"))
+}
+
+#[test]
+fn a_network_of_the_last_release_is_upgraded_at_once() -> Result<()> {
+    opens_in_place(None)
+}
+
+/// The programs that have stayed behind are the last release's, as earlier ones may no longer connect.
+fn opens_in_place(commit: Option<&str>) -> Result<()> {
     let shell = Shell::new();
-    link_old_program(&shell, Some("bbedf5e5"))?;
+    link_old_program(&shell, commit)?;
     let mut archive = Archive::found(&shell)?;
     archive.stop("gateway", Signal::TERM)?;
     (0..NODES).try_for_each(|i| archive.stop(&node(i), Signal::TERM))?;

@@ -47,7 +47,7 @@ const TIMEOUT: Duration = Duration::from_secs(15);
 const ATTEMPTS: u32 = 16;
 /// Grows by this much with each attempt.
 const PAUSE: Duration = Duration::from_millis(100);
-/// How often a few more nodes are asked for the list of zones abroad, which those of protocol 4 never have.
+/// How often a few more nodes are asked for the list of zones abroad, as some may still be fetching it.
 const LIST_SEARCHES: usize = 32;
 /// Nodes that are asked at once. Most of the time goes on waiting for those that are gone.
 const NODES_AT_ONCE: usize = 256;

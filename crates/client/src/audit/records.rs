@@ -47,8 +47,7 @@ impl Records {
     /// An entry with this many after it may be missing because nodes have dropped it. It is half of
     /// what nodes keep, as they do not all count alike, and some are still fetching.
     pub(super) fn old(&self) -> u32 {
-        // Nodes of release 0.3.0 keep half as many.
-        self.nodes_keep.unwrap_or(KEEP_ENTRIES / 2) / 2
+        self.nodes_keep.unwrap_or(KEEP_ENTRIES) / 2
     }
 
     /// Keeps other audits out of the kept files.

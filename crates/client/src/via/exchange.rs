@@ -219,10 +219,7 @@ impl Gateway {
         match status {
             StatusCode::OK if kind == MEDIA_TYPE => Ok(response),
             StatusCode::UNAUTHORIZED if challenge.is_some() => Err(Trouble::Challenged),
-            // A gateway of 0.3.0 asks for its token.
-            _ if status.is_success() || header("www-authenticate") == Some("Bearer") => {
-                Err(Trouble::Malformed)
-            }
+            _ if status.is_success() => Err(Trouble::Malformed),
             _ if kind.starts_with("text/plain") => {
                 let text = response.chunk().await.ok().flatten().unwrap_or_default();
                 let text = String::from_utf8_lossy(&text);

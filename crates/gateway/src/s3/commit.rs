@@ -195,28 +195,11 @@ impl Committer {
         left
     }
 
-    /// A gateway of 0.3.0 says 404 for every file of a name that has attributes. Only a later release sets the
-    /// sizes of sections, at a founding or as the last step of an upgrade.
-    async fn ensure_upgraded(&self) -> Answer<()> {
-        let notices = self.client.notices().await?;
-        if notices.root().least_protocol < 5 && notices.root().seating.is_none() {
-            return Err(refuse!(
-                AccessDenied,
-                "this would hide {} from 0.3.0: upgrade all gateways, and have the steward run `steward require-protocol 5`",
-                self.name
-            ));
-        }
-        Ok(())
-    }
-
     /// Gives each job's answer, or none if the version is not decided and all must be done again.
     async fn attempt(&self, jobs: &mut [Job]) -> Result<Option<Vec<Outcome>>, Refusal> {
         let Shared { deny, names, .. } = &self.shared;
         let (base, takedowns) = (names.newest(&self.name).await?, deny.current_takedowns().await?);
         let (base, reader) = (base.as_ref(), unless_withdrawn(&self.reader, takedowns.clone()));
-        if base.is_some_and(|base| base.attributes().is_none()) {
-            self.ensure_upgraded().await?;
-        }
         let admitted = jobs.iter().map(|job| job.change.admit(&self.shared, &reader, base));
         let admitted = stream::iter(Vec::from_iter(admitted)).buffered(ADMITTED_AT_ONCE);
         let admitted: Vec<_> = admitted.collect().await;

@@ -317,7 +317,7 @@ async fn silent_connection(relay: Relay) -> Option<reqwest::Upgraded> {
     // The first one in the process is used, and they are all the same.
     _ = iroh::tls::default_provider().as_ref().clone().install_default();
     let client = reqwest::Client::builder().no_proxy().tls_danger_accept_invalid_certs(true);
-    let request = (client.build().unwrap().get(format!("https://{}/relay", relay.socket)))
+    let request = (client.build().unwrap().get(format!("https://{}/any/relay", relay.socket)))
         .header("connection", "upgrade")
         .header("upgrade", "websocket")
         .header("sec-websocket-version", "13")

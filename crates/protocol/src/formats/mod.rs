@@ -24,7 +24,7 @@ use crate::lookup::Directions;
 use crate::map::{Anchor, Fork, Map, TermEnd, TermEndCause};
 use crate::notice::{Checkpoint, List, Point, RoleKey, RootNotice, StewardNotice};
 use crate::relays::Relay;
-use crate::release::FIRST_PROTOCOL;
+use crate::release::{FIRST_PROTOCOL, PROTOCOL};
 use crate::testing::{Cast, key};
 use crate::wire::{self, Versioned, custody};
 use crate::*;
@@ -156,10 +156,10 @@ fn check<T: Serialize + DeserializeOwned>(fixtures: &mut Fixtures, name: &str, s
     fixtures.check(name, samples, codec::encode, |bytes| codec::decode(bytes).ok());
 }
 
-/// A later release must still write these for a peer of the first protocol, as long as it speaks that.
+/// A release must still write these for a peer of the protocol before its own.
 fn check_messages<T: Versioned>(fixtures: &mut Fixtures, name: &str, samples: &[T]) {
-    let write = |message: &T| message.encode_in(FIRST_PROTOCOL);
-    fixtures.check(name, samples, write, |bytes| T::decode_in(FIRST_PROTOCOL, bytes).ok());
+    let write = |message: &T| message.encode_in(PROTOCOL - 1);
+    fixtures.check(name, samples, write, |bytes| T::decode_in(PROTOCOL - 1, bytes).ok());
 }
 
 /// What a node's journal and a client's map hold, apart from entries.

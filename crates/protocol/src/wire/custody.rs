@@ -76,7 +76,7 @@ pub enum Request {
     /// voucher names it, the signer's invite is live, and the callee can get it from no neighbour.
     StoreVouched { address: Address, chunk: Box<Chunk>, voucher: Box<Voucher> },
     /// Who has brought the latest chunks that the node has taken under a revoked grant, and that it knew of
-    /// fewer than four copies of? Gives [`Response::Brought`]. Protocol 4 lacks it.
+    /// fewer than four copies of? Gives [`Response::Brought`].
     Bringers,
 }
 
@@ -90,7 +90,7 @@ pub enum Need {
     },
     /// For a spare or a newcomer.
     Spare,
-    /// For a spare that newcomers are about to displace. Protocol 4 lacks it.
+    /// For a spare that newcomers are about to displace.
     Passing,
 }
 
