@@ -142,7 +142,7 @@ impl From<&Request> for Kind {
     fn from(request: &Request) -> Self {
         match request {
             Request::Ping => Self::Ping,
-            Request::Map { .. } => Self::Map,
+            Request::Map { .. } | Request::VersionAges(_) => Self::Map,
             Request::FindNode(_) => Self::FindNode,
             Request::Entries { .. } | Request::Split(_) | Request::Refound { .. } => Self::Entries,
             Request::Contacts(_) | Request::Notices(_) => Self::Contacts,

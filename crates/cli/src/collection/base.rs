@@ -2,6 +2,8 @@
 //!
 //! The network says what is newest only some time after that. A base that is too early costs at most a refusal, after
 //! which the same command succeeds. One that is too late lets the change undo a colleague's. So doubt makes it earlier.
+//!
+//! The elders say which version they had before the start. Those of protocol 5 cannot, and there the versions' dates decide.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -48,10 +50,55 @@ impl Start {
         })
     }
 
-    /// The base, if `head` is the newest version now.
-    pub async fn base(&self, reader: &Reader, head: Option<Head>) -> Result<Option<Head>, Error> {
-        let is_unknown = |head: &Head| self.known.is_none_or(|known| known.number < head.number);
-        let Some(head) = head.filter(is_unknown) else { return Ok(head) };
+    /// The base, if `head` is the newest version of `name` now.
+    pub async fn base(
+        &self,
+        client: &Client,
+        name: &Name,
+        head: Option<Head>,
+    ) -> Result<Option<Head>, Error> {
+        let Some(head) = head.filter(|head| self.is_unknown(head)) else { return Ok(head) };
+        // The clock may have been set since an earlier run.
+        if self.is_resumed && self.known.is_some() {
+            return Ok(self.known);
+        }
+        match client.decided_before(name, || self.elapsed()).await? {
+            Some(number) => self.base_up_to(&client.reader(), head, number).await,
+            None => self.base_by_dates(&client.reader(), head).await,
+        }
+    }
+
+    fn is_unknown(&self, head: &Head) -> bool {
+        self.known.is_none_or(|known| known.number < head.number)
+    }
+
+    /// By the clock that says more, as the monotonic one stops while the machine sleeps, and the other can be set.
+    fn elapsed(&self) -> Duration {
+        let by_date = now_ms().checked_sub(self.time_ms).map(Duration::from_millis);
+        match by_date {
+            None if self.is_resumed => Duration::MAX,
+            _ => self.at.elapsed().max(by_date.unwrap_or_default()),
+        }
+    }
+
+    /// If the versions up to `number` were decided before the start.
+    async fn base_up_to(
+        &self,
+        reader: &Reader,
+        head: Head,
+        number: u64,
+    ) -> Result<Option<Head>, Error> {
+        if number >= head.number {
+            return Ok(Some(head));
+        } else if number <= self.known.map_or(0, |known| known.number) {
+            return Ok(self.known);
+        }
+        let version = reader.version_up_to(&reader.version(head.record).await?, number).await?;
+        Ok(version.map(|version| version.head()))
+    }
+
+    /// This can take a version that was dated before a quick start, and decided after it.
+    async fn base_by_dates(&self, reader: &Reader, head: Head) -> Result<Option<Head>, Error> {
         let is_slow = self.is_resumed || self.at.elapsed() > SLOW_START;
         if self.known.is_some() && is_slow {
             return Ok(self.known);
@@ -62,7 +109,7 @@ impl Start {
         };
         let mut version = Some(reader.version(head.record).await?);
         while let Some(late) =
-            version.take_if(|it| is_unknown(&it.head()) && since.contains(&it.time_ms()))
+            version.take_if(|it| self.is_unknown(&it.head()) && since.contains(&it.time_ms()))
         {
             version = reader.previous(&late).await?;
         }
@@ -169,38 +216,24 @@ mod tests {
             (quick, None, since, before),
             (quick, first, before, before),
             (quick, first, future, future),
-            (quick, since, since, since),
             (slow, None, since, first),
             (slow, None, future, first),
             (slow, first, before, first),
-            (slow, before, before, before),
         ] {
             let start = Start { at, time_ms: began, is_resumed: false, known };
-            assert_eq!(start.base(&memory.reader(), head).await.unwrap(), base);
+            assert_eq!(start.base_by_dates(&memory.reader(), head.unwrap()).await.unwrap(), base);
         }
-    }
-
-    /// It may have been decided after the start.
-    #[tokio::test]
-    #[should_panic(expected = "an edit could undo it")]
-    async fn nor_is_one_that_was_dated_just_before_a_quick_start() {
-        let (memory, cast, time_ms) = (Memory::new(1024), Cast::new(Params::default()), now_ms());
-        let stamped = cast.grant_for("maps").version_above(
-            &cast.network,
-            0,
-            None,
-            [][..].into(),
-            (time_ms - 500) * 1_000_000,
-        );
-        let version = stamped.unwrap().version;
-        memory.state().chunks.insert(version.address(), version.encode());
-        let start = Start {
-            at: Instant::now() + Duration::from_secs(3600),
-            time_ms,
-            is_resumed: false,
-            known: None,
-        };
-        let base = start.base(&memory.reader(), Some(version.head())).await.unwrap();
-        assert_eq!(base, None, "an edit could undo it");
+        for (known, number, base) in [
+            (None, 0, None),
+            (None, 2, before),
+            (first, 0, first),
+            (before, 1, before),
+            (first, 3, since),
+            (first, 9, future),
+        ] {
+            let start = Start { at: quick, time_ms: began, is_resumed: false, known };
+            let found = start.base_up_to(&memory.reader(), future.unwrap(), number).await;
+            assert_eq!(found.unwrap(), base);
+        }
     }
 }

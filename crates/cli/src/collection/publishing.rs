@@ -109,7 +109,7 @@ impl Publishing {
                 // Even if it has been given up as lost, or the name would stay closed.
                 client.read_or_mend((name, head), &client.publisher(grant.clone())?).await?;
             }
-            let base = kept.or(start.base(&client.reader(), head).await?);
+            let base = kept.or(start.base(client, name, head).await?);
             let change = prepare(client, &publisher).await?;
             let (version, summary, applied) =
                 self.publish(client, (&grant, &publisher), (name, base, &kept), &change).await?;

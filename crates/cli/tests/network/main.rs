@@ -29,6 +29,7 @@ mod formats;
 mod gateway;
 mod history;
 mod keeping;
+mod late_rival;
 mod lost;
 mod mirror;
 mod moves;

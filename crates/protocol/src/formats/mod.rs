@@ -212,6 +212,9 @@ fn every_variant_of_what_is_sent_or_stored_has_its_committed_bytes() {
     check_messages(fixtures, "calls", &messages::calls(&parts));
     check_messages(fixtures, "replies", &messages::replies(&parts));
     check(fixtures, "replies-5", &[forked(&parts)]);
+    check(fixtures, "requests-6", &[wire::Request::VersionAges("census".parse().unwrap())]);
+    let age = wire::VersionAge { number: 3, age: std::time::Duration::from_millis(1500) };
+    check(fixtures, "responses-6", &[wire::Response::VersionAges(vec![age])]);
     check_messages(fixtures, "notes", &messages::notes(&parts));
     let note = wire::Note { tip: parts.section.tip(), body: wire::NoteBody::Forked };
     check(fixtures, "notes-5", &[note]);

@@ -94,6 +94,7 @@ impl Node {
                 let ours = chain.notices.swap(theirs.pulls.then_some(&theirs));
                 Response::Notices(Swap { lacks, ..ours }.into())
             }
+            Request::VersionAges(name) => Response::VersionAges(self.version_ages.of(now, &name)),
             // Those who consent may be seated.
             Request::Consent if !chain.knows_rules() => Response::Refused(Refusal::NotResponsible),
             Request::Consent => {

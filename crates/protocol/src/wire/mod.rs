@@ -29,7 +29,7 @@ use crate::history::{
     Slot, Tip,
 };
 use crate::map::Correction;
-use crate::names::StampedVersion;
+use crate::names::{Name, StampedVersion};
 use crate::notice::Swap;
 use crate::{Address, Contact, Hash, Params, PublicKey, Signature, Zone, codec, consensus};
 
@@ -38,6 +38,9 @@ pub const MAX_CONTROL_BYTES: usize = 512 * 1024;
 
 /// The most entries in a [`Response::Forked`]. One proves a fork, but the root may have cleared some.
 pub const MAX_CONFLICTS: usize = 4;
+
+/// The most versions in a [`Response::VersionAges`]: a minute of the busiest name.
+pub const MAX_AGES: usize = 64;
 
 /// As many of the first `items` as fit a message that has `others` bytes of other content.
 pub(crate) fn fitting<T: Serialize>(mut items: Vec<T>, others: usize) -> Vec<T> {
@@ -157,6 +160,8 @@ pub enum Request {
     Publish(Box<StampedVersion>),
     /// The same for a version that a re-founding has undone, and whose number it has closed.
     BringBack(Box<StampedVersion>),
+    /// For how long has the node had this collection's last versions? Gives [`Response::VersionAges`]. From protocol 6.
+    VersionAges(Name),
 }
 
 /// The requests that a node passes on. Their answers are signed, or count for nothing, so it need not be trusted.
@@ -227,7 +232,7 @@ impl Request {
             }
             Self::Read { .. } | Self::Write { .. } => Priority::Reader,
             Self::Consent | Self::Refound { .. } => Priority::Reader,
-            Self::Publish(_) | Self::BringBack(_) => Priority::Reader,
+            Self::Publish(_) | Self::BringBack(_) | Self::VersionAges(_) => Priority::Reader,
             Self::Entries { .. } => Priority::Spare,
             Self::Custody(request) => request.priority(),
             Self::Forward { request: Forwarded::Confirm { .. }, .. } => Priority::Agreement,
@@ -289,6 +294,18 @@ pub enum Response {
         #[serde(deserialize_with = "crate::codec::at_most::<MAX_CONFLICTS, _, _>")]
         conflicts: Vec<Arc<Certified>>,
     },
+    VersionAges(
+        #[serde(deserialize_with = "crate::codec::at_most::<MAX_AGES, _, _>")] Vec<VersionAge>,
+    ),
+}
+
+/// A node's word that a version was decided at least this long ago.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionAge {
+    /// The version.
+    pub number: u64,
+    /// By the node's monotonic clock.
+    pub age: Duration,
 }
 
 /// What a node says to a re-founding after the generation in its reply's tip.
