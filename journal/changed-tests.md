@@ -959,3 +959,4 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | Two of `s26_…`, `repair_is_in_time_after_eight_neighbours_…` | Their nodes stop at protocol 5, which keeps their runs as they were. **The first two fail in the new layouts,** and one has a twin that is expected to fail. | not yet |
 | `a_re_founding_gives_no_number_a_second_time`, `owners_hear_…_after_a_second_re_founding_too`, `a_version_skips_only_the_numbers_…` | A new name in a re-founded section now skips, and an order no longer takes a list of names. | not yet |
 | Three tests of messages for a peer of protocol 4, and the relay's guest of 0.3.0 | That protocol is no longer spoken. `a_stopped_network_of_0_3_0_opens_in_place` has what it stored. | not yet |
+| `nor_is_one_that_was_dated_just_before_a_quick_start`, `a_port_that_was_closed_before_the_start_…` | Expected failures of units that no longer decide. Each now passes on real processes, the first as `an_edit_does_not_undo_a_version_that_was_dated_before_…`. Two rows of the test of bases went, whose case `Start::base` answers before it reads a date. | not yet |

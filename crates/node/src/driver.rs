@@ -11,10 +11,12 @@ use sectionstore_protocol::chunk::footprint;
 use sectionstore_protocol::custody::Limits;
 use sectionstore_protocol::disk::Journal;
 use sectionstore_protocol::history::Section;
+use sectionstore_protocol::io::{NetOp, Origin, RequestId};
 use sectionstore_protocol::lookup::Directions;
 use sectionstore_protocol::names::Head;
 use sectionstore_protocol::node::{Boot, Event, Health, Node, Stall, Standing};
 use sectionstore_protocol::release::Outdated;
+use sectionstore_protocol::wire::{Call, Reply, Request, Response};
 use sectionstore_protocol::{Address, Notices, Release, Time, codec};
 use sectionstore_store::{Condition, Store, StoreError};
 use tokio::sync::watch;
@@ -26,6 +28,7 @@ use crate::capacity::Ceiling;
 use crate::controls::Controls;
 use crate::disk::{Disk, blocking};
 use crate::errands::Runner;
+use crate::knocks::Knocker;
 use crate::port_check::PortCheck;
 use crate::sockets::{bind, listen, reach};
 use crate::status::{self, Rest, Status, Traffic};
@@ -74,6 +77,7 @@ pub struct Driver<T> {
     /// Whether it listens on loopback, and so sends nothing elsewhere.
     is_local: bool,
     port_check: PortCheck,
+    knocker: Knocker,
     /// The zero of the machine's clock.
     epoch: Instant,
 }
@@ -169,6 +173,7 @@ impl<T: Tap> Driver<T> {
             first_peers,
             is_local,
             port_check: PortCheck::default(),
+            knocker: Knocker::default(),
             epoch: Instant::now(),
         };
         if config.ticket.is_some() {
@@ -250,6 +255,10 @@ impl<T: Tap> Driver<T> {
                     let node = (self.now(), &self.node, self.is_leaving);
                     self.errands.start(errand, node, &mut self.transport);
                 }
+                Some(knocked) = self.knocker.running.join_next() => {
+                    let (id, response) = knocked.expect("a knock does not panic");
+                    self.reply(id, response);
+                }
                 _ = refresh.tick() => {
                     self.refresh(ticks.is_multiple_of(TICKS_PER_SWEEP));
                     ticks += 1;
@@ -297,9 +306,24 @@ impl<T: Tap> Driver<T> {
         let Some(incoming) = sifted else { return };
         match incoming {
             Incoming::Result(id, result) => self.node.handle_reply(now, id, result),
+            Incoming::Request(id, from, Call { request: Request::Knock, .. }) => {
+                self.knock(id, &from)
+            }
             Incoming::Request(id, from, call) => self.node.handle_request(now, id, from, call),
             Incoming::Note(from, note) => self.node.handle_note(now, from, note),
         }
+    }
+
+    fn knock(&mut self, id: RequestId, asker: &Origin) {
+        let socket = self.node.socket_to_knock_at(asker);
+        if let Err(refusal) = socket.and_then(|socket| self.knocker.start(id, asker.key, socket)) {
+            self.reply(id, Response::Refused(refusal));
+        }
+    }
+
+    fn reply(&mut self, id: RequestId, response: Response) {
+        let tip = self.node.section().map(|section| section.tip()).unwrap_or_default();
+        self.transport.execute(NetOp::Reply { id, reply: Reply { tip, response } });
     }
 
     fn drain(&mut self) -> Result<(), Error> {
@@ -505,8 +529,10 @@ impl<T: Tap> Driver<T> {
         let mut sockets = self.status.borrow().sockets.clone();
         let has_relays = !self.node.notices().steward().relays.is_empty();
         sockets.retain(|socket| !has_relays && (!self.is_local || socket.ip().is_loopback()));
-        self.port_check.follow(sockets, self.transport.stats().strangers);
-        let is_closed = self.port_check.is_closed();
+        let check = &mut self.port_check;
+        check.follow(sockets.clone(), self.transport.stats().strangers);
+        check.members.follow(&sockets, || self.node.knockers(), &self.errands.errands);
+        let is_closed = check.is_closed() || check.members.is_closed(&sockets);
         if is_closed != self.status.borrow().is_port_closed {
             warn!(is_closed, "the node's port has closed to new callers, or opened again");
             self.report(|status| status.is_port_closed = is_closed);

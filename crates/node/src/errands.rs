@@ -106,7 +106,7 @@ impl Errands {
 
 /// The driver's end.
 pub(crate) struct Runner {
-    errands: Errands,
+    pub errands: Errands,
     pub queue: mpsc::UnboundedReceiver<Errand>,
     calls: HashMap<CallId, oneshot::Sender<CallResult>>,
     next_call: u64,

@@ -14,6 +14,7 @@ mod disk;
 mod driver;
 mod errands;
 mod failures;
+mod knocks;
 mod ledger;
 mod life;
 mod memory;

@@ -2,7 +2,8 @@
 //!
 //! A router that forgets a forwarded port goes on passing the flows that exist, and those that the node begins.
 //! The section's probes use those, and notice nothing. So the node sends a packet from a new port to the
-//! sockets that it names. Some routers never pass a packet from inside back in, and then only strangers' calls can tell.
+//! sockets that it names. Some routers never pass a packet from inside back in, and some firewalls pass only those.
+//! So it has [members knock](crate::knocks) too.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -13,6 +14,8 @@ use tokio::net::UdpSocket;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tracing::info;
+
+use crate::knocks::MembersKnocks;
 
 /// How long each check waits for an answer, and the pause before the next.
 const PERIOD: Duration = Duration::from_secs(10);
@@ -31,12 +34,18 @@ pub struct PortCheck {
     /// In a row, and since the last call from a stranger.
     failures: u32,
     strangers: u64,
+    pub members: MembersKnocks,
 }
 
 impl PortCheck {
     /// Goes on with a new transport, whose count of strangers starts anew. The next check comes at once.
     pub fn resume(self) -> Self {
-        Self { proved: self.proved, failures: self.failures, ..Self::default() }
+        Self {
+            proved: self.proved,
+            failures: self.failures,
+            members: self.members,
+            ..Self::default()
+        }
     }
 
     /// Keeps the checks of `sockets` going. So many `strangers` have connected in all.
@@ -47,12 +56,14 @@ impl PortCheck {
         }
         if std::mem::replace(&mut self.strangers, strangers) != strangers || sockets.is_empty() {
             self.failures = 0;
+            self.members.clear();
         }
         if self.running.is_empty() && !sockets.is_empty() {
             let pause = PERIOD * u32::from(std::mem::replace(&mut self.has_begun, true));
             self.running.spawn(async move {
                 sleep(pause).await;
-                let check = |socket| async move { knock(socket).await.ok().map(|()| socket) };
+                let check =
+                    |socket| async move { knock(socket, PERIOD).await.ok()?.then_some(socket) };
                 let checks = JoinSet::from_iter(sockets.into_iter().map(check));
                 checks.join_all().await.into_iter().flatten().collect()
             });
@@ -74,8 +85,8 @@ impl PortCheck {
 }
 
 /// Sends the first packet of a version of QUIC that is reserved for this use (RFC 9000, section 15).
-/// A server answers with the versions that it has, and makes no handshake.
-async fn knock(socket: SocketAddr) -> io::Result<()> {
+/// A server answers with the versions that it has, and makes no handshake. Says whether one has within `wait`.
+pub async fn knock(socket: SocketAddr, wait: Duration) -> io::Result<bool> {
     let from: IpAddr = match socket.ip() {
         ip if ip.is_loopback() => ip,
         IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
@@ -86,7 +97,7 @@ async fn knock(socket: SocketAddr) -> io::Result<()> {
     let own = UdpSocket::bind((from, 0)).await?;
     own.send_to(&packet, socket).await?;
     // Some routers let the answer come straight from the node's inner address.
-    timeout(PERIOD, own.recv_from(&mut packet)).await?.map(drop)
+    Ok(matches!(timeout(wait, own.recv_from(&mut packet)).await, Ok(Ok(_))))
 }
 
 #[cfg(test)]
@@ -128,14 +139,5 @@ mod tests {
         assert!(check.is_closed());
         check.count(sockets(&[9]));
         assert!(!check.is_closed());
-    }
-
-    /// Open: journal/bugs/unreachable-holder-says-healthy.md.
-    #[test]
-    #[should_panic(expected = "it passes for open")]
-    fn a_port_that_was_closed_before_the_start_is_noticed_within_200_s() {
-        let mut check = PortCheck::default();
-        (0..10).for_each(|_| check.count(sockets(&[])));
-        assert!(check.is_closed(), "it passes for open");
     }
 }

@@ -141,7 +141,7 @@ pub enum Kind {
 impl From<&Request> for Kind {
     fn from(request: &Request) -> Self {
         match request {
-            Request::Ping => Self::Ping,
+            Request::Ping | Request::Knock => Self::Ping,
             Request::Map { .. } | Request::VersionAges(_) => Self::Map,
             Request::FindNode(_) => Self::FindNode,
             Request::Entries { .. } | Request::Split(_) | Request::Refound { .. } => Self::Entries,

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::Result;
+use rustix::process::Signal;
 use sectionstore_lab::{wait_for, wait_until};
 
 use crate::internet::{Internet, Machine};
@@ -51,6 +52,37 @@ fn a_node_whose_port_closes_to_new_callers_tells_its_owner() -> Result<()> {
     wait_until("its second start", || Ok(node.count("starting") == 2))?;
     await_complaint("it has forgotten that in its pause");
     machine.run("nft delete table ip port")?;
+    await_a_reader(&machine)
+}
+
+/// The firewall passes the machine's own packets, so only a member's knock can tell.
+#[test]
+fn a_port_that_was_closed_before_the_start_is_noticed_within_200_s() -> Result<()> {
+    let internet = Internet::new()?;
+    let (machine, other) = (internet.server()?, internet.server()?);
+    let node = found(&machine, "")?;
+    other.shell.write("invite", machine.run("sectionstore steward invite")?);
+    let _member = other.spawn("exec sectionstore node --dir node --invite invite", "log");
+    wait_until("a second adult", || {
+        let status = machine.run("sectionstore status --ticket ticket --json --members")?;
+        Ok(!status.parse::<serde_json::Value>()?["sections"][0]["adults"][1].is_null())
+    })?;
+    node.end(Signal::TERM)?;
+    machine.run(
+        "nft 'add table ip port; add chain ip port in { type filter hook input priority 5; }
+              add rule ip port in iif != lo udp dport 7000 ct state new drop'",
+    )?;
+    let (node, began) =
+        (machine.spawn("exec sectionstore node --dir founder", "again"), Instant::now());
+    node.says("a new caller gets through")?;
+    while node.count("is_closed=true") == 0 {
+        assert!(began.elapsed() < Duration::from_secs(200), "it passes for open");
+        std::thread::sleep(Duration::from_secs(1));
+    }
+    wait_until("its complaint", || Ok(complains(&machine, "forward UDP port 7000")))?;
+    let open = std::fs::read_to_string(other.shell.path("log"))?;
+    assert!(!open.contains("is_closed=true"), "the member's own port is open");
+    machine.run("nft delete table ip port; sectionstore node vouch --dir founder")?;
     await_a_reader(&machine)
 }
 

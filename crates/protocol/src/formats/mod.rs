@@ -212,9 +212,12 @@ fn every_variant_of_what_is_sent_or_stored_has_its_committed_bytes() {
     check_messages(fixtures, "calls", &messages::calls(&parts));
     check_messages(fixtures, "replies", &messages::replies(&parts));
     check(fixtures, "replies-5", &[forked(&parts)]);
-    check(fixtures, "requests-6", &[wire::Request::VersionAges("census".parse().unwrap())]);
+    let ages = wire::Request::VersionAges("census".parse().unwrap());
+    check(fixtures, "requests-6", &[ages, wire::Request::Knock]);
     let age = wire::VersionAge { number: 3, age: std::time::Duration::from_millis(1500) };
-    check(fixtures, "responses-6", &[wire::Response::VersionAges(vec![age])]);
+    let knocked =
+        wire::Response::Knocked { socket: ([192, 0, 2, 1], 7000).into(), is_answered: true };
+    check(fixtures, "responses-6", &[wire::Response::VersionAges(vec![age]), knocked]);
     check_messages(fixtures, "notes", &messages::notes(&parts));
     let note = wire::Note { tip: parts.section.tip(), body: wire::NoteBody::Forked };
     check(fixtures, "notes-5", &[note]);

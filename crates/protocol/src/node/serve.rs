@@ -96,12 +96,13 @@ impl Node {
             }
             Request::VersionAges(name) => Response::VersionAges(self.version_ages.of(now, &name)),
             // Those who consent may be seated.
-            Request::Consent if !chain.knows_rules() => Response::Refused(Refusal::NotResponsible),
-            Request::Consent => {
+            Request::Consent if chain.knows_rules() => {
                 let (invite, own) = (chain.identity.invite.clone(), self.directory.own());
                 let slot = consent_slot(&chain.section, self.cleared_at, self.consent_nonce);
                 self.quorum_watch.consent_status(&mut chain.cx(now), &invite, own, slot)
             }
+            // A driver with real sockets knocks by itself.
+            Request::Consent | Request::Knock => Response::Refused(Refusal::NotResponsible),
             Request::Refound { entry, contacts } => {
                 self.take_refounding(now, &entry, contacts);
                 Response::Noted

@@ -10,6 +10,7 @@ pub mod custody;
 mod verified;
 mod versions;
 
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -162,6 +163,8 @@ pub enum Request {
     BringBack(Box<StampedVersion>),
     /// For how long has the node had this collection's last versions? Gives [`Response::VersionAges`]. From protocol 6.
     VersionAges(Name),
+    /// A member asks for a packet from a new port to its own signed socket. Gives [`Response::Knocked`]. From protocol 6.
+    Knock,
 }
 
 /// The requests that a node passes on. Their answers are signed, or count for nothing, so it need not be trusted.
@@ -231,7 +234,7 @@ impl Request {
                 Priority::Reader
             }
             Self::Read { .. } | Self::Write { .. } => Priority::Reader,
-            Self::Consent | Self::Refound { .. } => Priority::Reader,
+            Self::Consent | Self::Refound { .. } | Self::Knock => Priority::Reader,
             Self::Publish(_) | Self::BringBack(_) | Self::VersionAges(_) => Priority::Reader,
             Self::Entries { .. } => Priority::Spare,
             Self::Custody(request) => request.priority(),
@@ -297,6 +300,11 @@ pub enum Response {
     VersionAges(
         #[serde(deserialize_with = "crate::codec::at_most::<MAX_AGES, _, _>")] Vec<VersionAge>,
     ),
+    /// Where the node has knocked, and whether anything has answered there.
+    Knocked {
+        socket: SocketAddr,
+        is_answered: bool,
+    },
 }
 
 /// A node's word that a version was decided at least this long ago.

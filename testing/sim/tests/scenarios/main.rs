@@ -24,6 +24,7 @@ mod forgeries;
 mod found;
 mod full;
 mod handovers;
+mod knocks;
 mod leaving;
 mod lone_liars;
 mod maps;
