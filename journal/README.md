@@ -126,6 +126,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [lab.md](lab.md) | One harness for real processes, with only the judge apart. |
 | [local-networks.md](local-networks.md) | How `dev` runs a network, and what "ready" means. |
 | [registers.md](registers.md) | Each grant lists its nameless records in a name of its own. |
+| [purge-copies.md](purge-copies.md) | A purge is a copy first, and takes only what is named. |
 | [adoption.md](adoption.md) | Takedowns, and records that nothing lists. |
 | [audit-rebuilt.md](audit-rebuilt.md) | The audit keeps what it has verified, and looks again. |
 | [edited-files.md](edited-files.md) | One reader for the files that people edit, and what a gateway does with an unclear deny list. |

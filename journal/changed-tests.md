@@ -960,3 +960,9 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `a_re_founding_gives_no_number_a_second_time`, `owners_hear_…_after_a_second_re_founding_too`, `a_version_skips_only_the_numbers_…` | A new name in a re-founded section now skips, and an order no longer takes a list of names. | not yet |
 | Three tests of messages for a peer of protocol 4, and the relay's guest of 0.3.0 | That protocol is no longer spoken. `a_stopped_network_of_0_3_0_opens_in_place` has what it stored. | not yet |
 | `nor_is_one_that_was_dated_just_before_a_quick_start`, `a_port_that_was_closed_before_the_start_…` | Expected failures of units that no longer decide. Each now passes on real processes, the first as `an_edit_does_not_undo_a_version_that_was_dated_before_…`. Two rows of the test of bases went, whose case `Start::base` answers before it reads a date. | not yet |
+| `a_purge_spares_an_unlisted_record_whose_top_page_is_away_without_a_trace` | No search can pass it. Two tests replace it, in memory and on nodes: the record stops `--forget`, and an undo mends it. | not yet |
+| The four tests in `purges/stolen.rs`, and those of `--with-earlier-states` and `--stolen-since` elsewhere | The options are gone. The same histories now name versions and links, and expect the same files to stay. The test of a slow clock, and two of dated pages, no longer apply. `a_purge_with_earlier_states_spares_what_those_have_at_other_paths_in_the_folder` is gone, as a range covers all that its versions have under the path. | not yet |
+| Ten tests of doubted folders in `purges/old_copies.rs`, and the end of `a_link_that_was_spared_in_gathering_stays_spared_if_that_file_is_dropped` | They expected a backup to refuse, lest it purge a spared record. Their successors let it purge with `--no-copy`, and expect that record to be whole. | not yet |
+| `a_listed_record_spares_although_it_lies_inside_but_adopted_pieces_of_a_file_do_not`, and the script of adopted parts | Pieces no longer spare from the withdrawal of their file's folder either, and are named. The script's case is `the_adopted_parts_of_an_upload_spare_from_a_purge_and_not_from_the_files_withdrawal`. | not yet |
+| `the_stewards_folder_is_synced_after_each_file_that_is_replaced` | One rename fewer, as an offline change of key notes no doubt in `withdrawals.json`. Each must still be synced. | not yet |
+| `no_history_of_takedowns_costs_another_record_a_byte_or_lifts_a_withdrawal` | Stricter: 60 steps and not 40, with undone and forgotten purges, and records that no search finds. | not yet |

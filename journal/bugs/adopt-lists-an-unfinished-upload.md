@@ -1,6 +1,8 @@
 # `steward adopt` lists the parts of an open multipart upload
 
-**Open.** Found by an independent test of the steward's commands.
+**Closed in 0.6.0.** [An adopted piece of a larger file](../purge-copies.md#adopted-pieces) is hidden with that file and named, and spares from a purge.
+
+Found by an independent test of the steward's commands.
 
 **How it showed.** `steward adopt` ran while an upload had one part of 8 MiB. The finished object was withdrawn, and those 8 MiB stayed readable by links in the adopter's register. `withdraw` warns of that.
 

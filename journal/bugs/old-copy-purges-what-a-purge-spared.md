@@ -1,5 +1,7 @@
 # A backup purged what a later purge had spared
 
+**Closed in 0.6.0.** A spared link is [a bookmark in the network](../purge-copies.md#old-folders), and the doubts below are gone. A link that only an earlier release's lost folder knew is an unlisted record like any other, and the purge's copy covers it.
+
 **Found** by an independent test of earlier fixes. After `purge 1 --spare LINK`, the same purge in a backup deleted every copy of that record.
 
 **Cause.** A purge signed only a notice of the root, so the backup's steward's notice was still the network's.

@@ -1,5 +1,7 @@
 # A purge during an outage could break an unlisted record
 
+**Closed in 0.6.0, as far as a loss goes.** The purge can still miss such a record, but [keeps a copy](../purge-copies.md), and `--forget` finds the record once it is back. Only a copy that is deleted while the record is still away loses it, which is the limit "purge".
+
 **Found** by an independent reading of [the journal](../adoption.md#the-attack-on-the-code). Four silent adults stop a purge only until they are removed. If they had all copies of an unlisted record's top page, the purge then deletes the small files that this record shares.
 
 **Cause.** A purge noticed only missing manifests of known records, which are few among an archive's chunks.

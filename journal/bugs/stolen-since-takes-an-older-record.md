@@ -1,5 +1,7 @@
 # `--stolen-since` took an older record
 
+**Closed in 0.6.0.** [No date decides anything](../purge-copies.md), and the option is gone.
+
 **Found** by an independent test of the fixes to purges. No release has it. An honest record was listed only after the theft, by the next `put` or by the thief, and was purged. A time with a zone's name was read as UTC.
 
 **Cause.** The time of the listing was taken for that of the saving.

@@ -1,5 +1,7 @@
 # Wide purges took honest records
 
+**Closed in 0.6.0.** A purge [takes only the versions and links that are named](../purge-copies.md), and both options below are gone.
+
 **Found** by an independent reading of the guide and the journal. Both cases were documented, with a warning.
 
 ## All that a grant has written

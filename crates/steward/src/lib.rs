@@ -3,6 +3,9 @@
 //! Nothing here touches a file, a key or the network, so every rule is tested in memory. The
 //! binary's `steward` commands gather the facts, ask here, and then sign, deliver and print.
 
+pub mod copies;
 pub mod grants;
+pub mod named;
 pub mod revocation;
 pub mod undos;
+pub mod withdrawal;

@@ -31,6 +31,7 @@ mod watched;
 mod whereabouts;
 mod word;
 
+pub use chunk_file::tail as chunk_file_tail;
 pub use chunks::{Chunks, free_bytes};
 pub use error::StoreError;
 pub use files::{overwrite, replace};

@@ -67,9 +67,20 @@ pub fn possible_adopters(steward: &Steward) -> Vec<PublicKey> {
     unclaimed.iter().map(|entry| PublicKey(entry.item())).chain(adopters(steward)).collect()
 }
 
-fn grant(Steward { network, key, .. }: &Steward) -> Grant {
+/// The grant with which the steward itself saves and lists.
+pub fn grant(Steward { network, key, .. }: &Steward) -> Grant {
     let secret = Hash::of("adoption", &<[u8; 32]>::from(key.secret.clone()));
     Grant::issue(network, key, secret.0.into())
+}
+
+/// The same, once the ledger has it.
+pub fn recorded_grant(steward: &Steward) -> Result<Grant> {
+    let grant = grant(steward);
+    let issued = Issued::of_grant(&grant, Some(LABEL.into()));
+    if ledger::grants(&steward.dir)?.iter().all(|entry| entry.id != issued.id) {
+        ledger::append(&steward.dir, &[issued])?;
+    }
+    Ok(grant)
 }
 
 fn report(found: &Unlisted, console: Console) -> Result<()> {
@@ -107,11 +118,7 @@ fn report(found: &Unlisted, console: Console) -> Result<()> {
 }
 
 async fn list(client: &Client, steward: &Steward, links: &[Link]) -> Result<()> {
-    let grant = grant(steward);
-    let issued = Issued::of_grant(&grant, Some(LABEL.into()));
-    if ledger::grants(&steward.dir)?.iter().all(|entry| entry.id != issued.id) {
-        ledger::append(&steward.dir, &[issued])?;
-    }
+    let grant = recorded_grant(steward)?;
     for (done, some) in (0..).step_by(LINKS_AT_ONCE).zip(links.chunks(LINKS_AT_ONCE)) {
         loop {
             match client.list(&grant, some).await {

@@ -11,7 +11,7 @@ use sectionstore_node::Store;
 use sectionstore_protocol::disk::Identity;
 use sectionstore_protocol::history::Section;
 use sectionstore_protocol::notice::{
-    List, RoleKey, SecondKey, Serial, StewardKey, StewardNotice, Versions,
+    List, RoleKey, SecondKey, StewardKey, StewardNotice, Versions,
 };
 use sectionstore_protocol::{
     Genesis, Grant, Invite, Name, Network, Notices, Peer, Prefix, PublicKey, Reach, SecretKey,
@@ -122,6 +122,8 @@ pub struct Steward {
     pub stored: Versions,
     /// The root, if it has yet to note what it has signed here. It does so once that is stored.
     pub signed_by: Option<Root>,
+    /// Whether this command is `purge --undo`, which alone may deliver a shorter list of purged chunks.
+    pub undoes_purge: bool,
 }
 
 /// The first node of a new network.
@@ -215,6 +217,7 @@ impl Steward {
                 witness,
                 stored,
                 signed_by: None,
+                undoes_purge: false,
             },
             invite,
         ))
@@ -264,6 +267,7 @@ impl Steward {
             witness,
             stored,
             signed_by: None,
+            undoes_purge: false,
         })
     }
 
@@ -470,14 +474,8 @@ impl Steward {
     }
 }
 
-/// Tells the steward's folder that the notices of its `file` are `delivered`, and which steward's notice they have
-/// `replaced`. A file that lies elsewhere has no folder.
-pub fn note_delivery(
-    file: &Path,
-    delivered: &Notices,
-    replaced: Serial,
-    has_lifted: bool,
-) -> Result<()> {
+/// Tells the steward's folder that the notices of its `file` are `delivered`. A file that lies elsewhere has no folder.
+pub fn note_delivery(file: &Path, delivered: &Notices) -> Result<()> {
     let dir = sectionstore_os::folder_of(file);
     if !file.ends_with(NOTICE_FILE) || Steward::open(dir).is_err() {
         return Ok(());
@@ -490,15 +488,6 @@ pub fn note_delivery(
         ensure!(file.metadata()?.uid() == writer, "the folder is another user's");
     }
     let _lock = await_lock(dir)?;
-    if has_lifted {
-        let mut withdrawals = Withdrawals::load(dir)?;
-        withdrawals.may_lack_spares = true;
-        withdrawals.save(dir)?;
-    } else if let Ok(mut withdrawals) = Withdrawals::load(dir)
-        && withdrawals.offline_since.take_if(|since| replaced <= *since).is_some()
-    {
-        withdrawals.save(dir)?;
-    }
     Steward::open(dir)?.save(delivered)
 }
 

@@ -89,7 +89,7 @@ pub enum Command {
     Home(home::Args),
     /// Have all nodes and gateways refuse a record to readers. This can be undone
     Withdraw(takedown::Withdraw),
-    /// Have all nodes delete what has been withdrawn, for good. This needs the root key
+    /// Have all nodes delete what has been withdrawn, after saving a copy here. This needs the root key
     Purge(takedown::Purge),
     /// List the records that 0.3.0 or the library has saved without a name
     Adopt(adopt::Adopt),

@@ -285,7 +285,6 @@ impl ReplaceKey {
         );
         undone.iter().try_for_each(|undone| undone.refuse(self.announcement.lift))?;
         record.filter(|_| self.take_down.is_given()).map_or(Ok(()), |it| it.save(&steward.dir))?;
-        Withdrawals::note_doubt(steward, &own, theirs)?;
         // The key first: a notice that names a key which was never stored would need another replacement.
         secret::replace(&steward.dir.join(KEY_FILE), &codec::to_word(KEY_WORD, &steward.key))
     }

@@ -77,8 +77,6 @@ struct Delivery {
 /// What a command must do once it has delivered its notice.
 #[must_use]
 pub struct Check {
-    /// The network's steward's notice at the last look.
-    pub replaced: Serial,
     own: Notices,
     /// The file that has the notice.
     file: PathBuf,
@@ -114,7 +112,7 @@ impl LastLook {
             unchecked.deliveries.push(Delivery { theirs, own: own.versions(), stored, lift });
             secret::replace(&path, &codec::to_word(UNCHECKED, &unchecked))?;
         }
-        Ok(Check { replaced: self.theirs.versions().steward, own, file: file.into(), unchecked })
+        Ok(Check { own, file: file.into(), unchecked })
     }
 }
 

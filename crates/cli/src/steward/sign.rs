@@ -20,6 +20,7 @@ use super::replace::NEW_KEY_WORD;
 use super::service_keys::CheckpointKeys;
 use super::signer::Signer;
 use super::steps::{self, Draft, GATHERED, SIGNED};
+use super::takedown::CopyFlags;
 use crate::console::{self, Console, count, note, quoted};
 use crate::secret;
 
@@ -34,6 +35,8 @@ pub struct Sign {
     pub root: RootKey,
     #[command(flatten)]
     pub folder: StewardDir,
+    #[command(flatten)]
+    copy: CopyFlags,
     /// For a new release: the folder with its programs
     #[arg(long, value_name = "FOLDER")]
     programs: Option<PathBuf>,
@@ -82,6 +85,7 @@ impl Sign {
         }
         let new_key = self.name_keys(&mut draft)?;
         let [changes, rest] = describe(&draft, &network)?;
+        self.copy.ensure_holds(&self.folder.dir, &draft)?;
         note(format_args!(
             "The file has the fingerprint {fingerprint}, and follows the root's notice {}. It takes this over \
              from there, which must still be so:\n  {}\nIt CHANGES this:\n  {}",
@@ -188,8 +192,15 @@ fn describe(draft: &Draft, network: &Network) -> Result<[Vec<String>; 2]> {
     );
     if *purged != old.purged {
         let (old, new) = (items(&old.purged)?, items(purged)?);
-        ensure!(new.is_superset(&old), "that file would undo a purge: gather again");
-        say(false, format!("Nodes DELETE {} for good.", count(new.len() - old.len(), "chunk")));
+        let [goes, returns] = [&new - &old, &old - &new].map(|chunks| chunks.len());
+        ensure!(goes == 0 || returns == 0, "that file would undo a purge: gather again");
+        say(
+            false,
+            match returns {
+                0 => format!("Nodes DELETE {}.", count(goes, "chunk")),
+                _ => format!("It UNDOES the purge of {}.", count(returns, "chunk")),
+            },
+        );
     }
     // A new key voids all that the old one has signed, so these lists matter most if they have stayed empty.
     if (steward, kept, withdrawn) != (&old.steward, &old.kept, &old.withdrawn) {

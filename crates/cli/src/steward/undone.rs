@@ -18,7 +18,7 @@ pub struct Undone {
     /// Whether a key would take the place of one that the root had named since.
     key: bool,
     /// Whether purged chunks could be saved again. That is so too if the list of those has not come.
-    purge: bool,
+    pub purge: bool,
     /// Whether the founder's key would no longer be retired.
     retirement: bool,
     /// The invites and grants that would be good again.

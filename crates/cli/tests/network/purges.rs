@@ -1,5 +1,7 @@
 //! What a withdrawal and a purge must leave alone, whatever publishers do to steer them.
 
+mod churn;
+mod copies;
 mod doubts;
 mod histories;
 mod lasting;
@@ -92,6 +94,12 @@ impl Archive {
         Ok(purged)
     }
 
+    /// The flag that names each record which `withdraw --list` shows for a withdrawal.
+    fn all_links(&self, number: u64) -> Result<&'static str> {
+        self.shell.write("links", self.shell.run(&format!("steward withdraw --list {number}"))?);
+        Ok("--links links")
+    }
+
     /// Waits until no node has what a withdrawal has had purged, and gives that.
     fn await_deletion(&self, number: u64) -> Result<BTreeSet<String>> {
         let purged = self.chunks(number, "purged")?;
@@ -177,13 +185,12 @@ fn purge_takes_earlier_versions() -> Result<()> {
     archive.steward("revoke letters.grant")?;
     archive.shell.run("restore letters@2 --grant new --yes")?;
     archive.steward("withdraw --written-by letters.grant")?;
-    let said = archive.steward("purge 2 --stolen-since always")?;
-    assert!(said.contains("as at \"letters@"), "{said}");
+    let said = archive.steward("purge 2 --versions 2")?;
+    assert!(said.contains("deletes 0 chunks"), "{said}");
     let loot = archive.address("loot/scan")?;
     assert!(!archive.chunks(2, "purged")?.contains(&loot));
     // What the thief's version has goes once that is named.
-    archive.steward("withdraw letters@3")?;
-    archive.steward("purge 2 3 --stolen-since always")?;
+    archive.steward("purge 2 --versions 3")?;
     assert!(archive.chunks(2, "purged")?.contains(&loot));
     archive.steward("withdraw --undo 2")?;
     archive.has("letters@1/box-1/scan", "box-1/scan")
@@ -460,7 +467,7 @@ fn a_purge_deletes_nothing_that_the_network_still_serves() -> Result<()> {
     archive.shell.run("steward relays --none --dir backup --lift")?;
     archive.has(&link, "scan")?;
     archive.shell.refuses("steward purge 1 --yes", "withdraw --again");
-    archive.steward("withdraw --again --overrule")?;
+    archive.steward("withdraw --again --overrule --take-down all")?;
     assert_eq!(archive.purge(1, "")?.len(), 1);
     Ok(())
 }
@@ -581,7 +588,7 @@ fn empty_folder_taken_down() -> Result<()> {
     shell.run("put junk --grant letters.grant")?;
     archive.steward("withdraw --written-by letters.grant")?;
     assert!(!archive.chunks(1, "withdrawn")?.contains(&empty));
-    archive.steward("purge 1 --stolen-since always")?;
+    archive.steward(&format!("purge 1 {}", archive.all_links(1)?))?;
     archive.add("maps", "new")?;
     shell.run("rm letters/box-1/a --grant letters.grant --yes").map(drop)
 }

@@ -40,6 +40,9 @@ impl Staff {
         let gathered = office.run(&format!("steward {action} --gather draft"))?;
         self.fails(&format!("steward {action} --deliver draft"), "is not ready for this");
         fs::rename(office.path("draft"), safe.path("draft"))?;
+        if action.starts_with("purge") {
+            safe.script(&format!("cp -a {} .", office.path("steward.purged").display()))?;
+        }
         let new_key =
             if action.starts_with("replace-key steward") { "--new-key new-key" } else { "" };
         let sign = &format!("steward sign draft --root-key root-key {new_key} {flags}");
@@ -140,7 +143,7 @@ fn a_purge_is_checked_again_when_it_is_delivered_and_one_that_never_is_brings_no
         office.run(&format!("steward withdraw {link} --yes")).unwrap();
         format!("get {link} -o -")
     });
-    staff.in_three_steps("purge 1", "DELETE 1 chunk for good")?;
+    staff.in_three_steps("purge 1", "DELETE 1 chunk.")?;
     staff.await_failure(&illegal, "taken down")?;
 
     staff.sign("purge 2")?;

@@ -28,6 +28,7 @@ mod second_year;
 mod shell;
 mod staff;
 mod takedowns;
+mod undone_purge;
 mod unplugged;
 mod upgrade;
 mod usb_disk;

@@ -212,10 +212,10 @@ fn the_stewards_folder_is_synced_after_each_file_that_is_replaced() -> Result<()
     let calls = shell.script("grep -E 'rename|fsync' trace")?;
     let calls = Vec::from_iter(calls.lines().chain([""]));
     let mut renames = Vec::from_iter(calls.windows(2).filter(|pair| pair[0].contains("rename")));
-    assert_eq!(renames.len(), 6, "{calls:#?}");
+    assert_eq!(renames.len(), 5, "{calls:#?}");
     // The last is the root key's note, beside the folder.
     let home = format!("<{}>", shell.path("").canonicalize()?.display());
-    assert!(renames.remove(5)[1].contains(&home), "{calls:#?}");
+    assert!(renames.remove(4)[1].contains(&home), "{calls:#?}");
     assert!(renames.iter().all(|pair| pair[1].contains("/steward>")), "{calls:#?}");
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use anyhow::Result;
-use sectionstore_lab::{Address, Network, wait_until};
+use sectionstore_lab::{Address, Network, wait_for, wait_until};
 
 use crate::BINARY;
 use crate::guide::Guide;
@@ -23,7 +23,6 @@ impl Archive {
         let (shell, mut guide) = (Shell::of(&network), Guide::open("docs/takedowns.md"));
         std::os::unix::fs::symlink(network.dir().join("steward"), shell.path("steward"))?;
         shell.write("grant", shell.run("steward grant --name letters")?);
-        guide.fill("2026-03-31", "2001-01-01");
         guide.fill("sectionstore rm", "sectionstore rm --grant grant");
         for bag in ["box-17", "box-18"] {
             shell.script(&format!("mkdir {bag}; head -c 100000 /dev/urandom > {bag}/scan"))?;
@@ -95,6 +94,7 @@ fn a_withdrawn_bag_is_refused_to_all_repaired_meanwhile_and_comes_back_whole() -
     archive.gives("200", &[&shared, "/c/letters/box-18/scan"])?;
     archive.follow(" rm ")?;
     archive.follow("--again")?;
+    let purge = archive.guide.take("purge 1");
 
     archive.network.kill(&archive.network.nodes()?[7])?;
     archive.network.add(2)?;
@@ -102,7 +102,12 @@ fn a_withdrawn_bag_is_refused_to_all_repaired_meanwhile_and_comes_back_whole() -
     archive.network.await_repair("a sound audit", || archive.shell.run("audit"))?;
     archive.is_refused("letters@2/box-17/scan")?;
     assert!(archive.follow("--list")?.contains("letters@2/box-17: 27 chunks withdrawn"));
-    archive.follow("--undo")?;
+    archive.shell.script("sed -i s/signed_at/was_signed_at/g steward/withdrawals.json")?;
+    assert!(wait_for("the purge", || archive.shell.script(&purge))?.contains("deletes 27 chunks"));
+    archive.follow("purge --undo")?;
+    archive.follow("purge --forget")?;
+    archive.gives("451", &scan[1..])?;
+    archive.follow("withdraw --undo")?;
     archive.gives("200", &scan[1..])?;
     wait_until("the bag", || Ok(archive.shell.run("get letters@2/box-17 -o back").is_ok()))?;
     archive.shell.script("diff -r box-17 back").map(drop)
@@ -130,7 +135,9 @@ fn what_a_thief_has_written_is_purged_but_for_what_a_collection_uses() -> Result
     archive.shell.run("restore letters@3 --grant grant --yes")?;
     let (off, junk) = (archive.network.nodes()?.remove(7), archive.chunks("loot/junk")?);
     archive.network.kill(&off)?;
-    let said = archive.follow("purge")?;
+    archive.guide.fill("--versions 3..4", "--versions letters@1");
+    archive.follow("--list 2")?;
+    let said = archive.follow("purge 2")?;
     assert!(said.contains("deletes 4 chunks. 3 stay withdrawn"), "{said}");
     archive.network.restart(&[off])?;
     wait_until("no copy", || Ok(archive.network.census()?.chunks().is_disjoint(&junk)))?;
@@ -177,6 +184,24 @@ fn a_stolen_grant_is_revoked_its_version_undone_and_its_files_withdrawn() -> Res
     archive.gives("200", &["/c/letters/box-18/scan", "/c/letters@2/box-17/scan"])?;
     assert_eq!(archive.shell.run("log letters")?.lines().count(), 4);
     archive.shell.script("sectionstore get letters -o back && diff -r box-18 back/box-18").map(drop)
+}
+
+#[test]
+fn a_purge_whose_copy_does_not_fit_its_disk_deletes_nothing_and_leaves_no_part() -> Result<()> {
+    let archive = Archive::new()?;
+    let shell = &archive.shell;
+    shell.run("steward withdraw letters/box-17 --yes")?;
+    shell.script("sed -i s/signed_at/was_signed_at/g steward/withdrawals.json; mkdir stick")?;
+    let said = shell.script(
+        "unshare -m sh -ec 'mount -t tmpfs -o size=64k none stick
+         ! sectionstore steward purge 1 --copy stick --yes 2>&1; test -z \"$(ls -A stick)\"'",
+    )?;
+    assert!(said.contains("nothing is purged, as the copy cannot be saved in"), "{said}");
+    shell.run("steward withdraw --undo 1 --yes")?;
+    wait_for("the bag", || {
+        shell.script("rm -rf got; sectionstore get letters/box-17 -o got; diff -r got box-17")
+    })
+    .map(drop)
 }
 
 /// `--overrule` takes over what the network's notice withdraws, and that may be a thief's.

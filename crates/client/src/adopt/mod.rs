@@ -12,12 +12,13 @@
 //!   other record has are *loose*, and each is adopted as a file by itself.
 
 mod leftovers;
+mod pieces;
 pub(crate) mod stock;
 pub(crate) mod strays;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,8 +31,7 @@ use tokio::time::timeout;
 pub(crate) use self::stock::Stock;
 use self::stock::{Mark, Stored};
 use self::strays::{Search, Stray, stored_only};
-use crate::cover::{self, Collection, GivenUp, TakedownLine, Target};
-use crate::register::Page;
+use crate::cover::{Collection, GivenUp, TakedownLine, Target};
 use crate::{Client, Error, FileLink, Link, Reader, Root, Sparing};
 
 /// So many records share a walk, and with it the manifests that they have in common.
@@ -50,10 +50,6 @@ pub struct Seeking {
     pub adopters: Vec<PublicKey>,
     /// The grants whose registers spare nothing, as all that they have written is being taken down.
     pub disowned: Vec<PublicKey>,
-    /// Unless this is zero, the records of those grants do spare, but for those listed since this second.
-    pub honest_before: u64,
-    /// Chunks that an earlier purge has found under records which were listed since then.
-    pub stolen: BTreeSet<Address>,
     /// Whether every small file is read, as its bytes may also be the manifest of an unlisted record.
     pub is_thorough: bool,
     /// How long the members' lists may take, and then the search among them.
@@ -87,12 +83,12 @@ pub(crate) struct Nameless {
     listed: BTreeMap<Name, Vec<Link>>,
     /// The registers whose newest version is withdrawn. What they list may be made up, and spares if it is stored.
     given_up: BTreeSet<Name>,
-    /// The links that have been listed by a grant's thief, page by page.
-    stolen: Vec<Vec<Link>>,
+    /// The adopted chunks that have been taken out of `listed`, as pieces of a larger file.
+    pub adopted_pieces: Vec<Link>,
     pub strays: Vec<Stray>,
     /// How many chunks are loose, or have been adopted as files by themselves. Only a thorough search counts them.
     pub pieces: usize,
-    /// The registers' own chunks, and those that may be all that shows an honest record of a stolen grant.
+    /// The registers' own chunks.
     pub needed: BTreeSet<Address>,
     /// Why some records may not have been found.
     pub doubt: Option<Error>,
@@ -138,8 +134,7 @@ impl Nameless {
             heads.clone().into_iter().partition(|it| it.0.is_register());
         let given_up = registers.iter().filter(|(_, head)| takedowns.of(&head.record).is_some());
         let disowned = BTreeSet::from_iter(seeking.disowned.iter().map(Name::register));
-        let mut given_up = BTreeSet::from_iter(given_up.map(|(register, _)| register.clone()));
-        given_up.retain(|register| seeking.honest_before == 0 || !disowned.contains(register));
+        let given_up = BTreeSet::from_iter(given_up.map(|(register, _)| register.clone()));
         let mut found = Self {
             reader,
             takedowns,
@@ -147,16 +142,14 @@ impl Nameless {
             is_stock_whole,
             listed,
             given_up,
-            stolen: Vec::new(),
+            adopted_pieces: Vec::new(),
             strays,
             pieces,
             needed,
             doubt,
             unread_in,
         };
-        let is_stolen =
-            |page: &Page| disowned.contains(&page.register) && page.time >= seeking.honest_before;
-        let mut unread = found.read_registers(&registers, is_stolen).await?;
+        let mut unread = found.read_registers(&registers, &disowned).await?;
 
         let Self { reader, stock, listed, .. } = &found;
         let known = lines.iter().filter_map(target).chain(&sparing.links);
@@ -216,7 +209,7 @@ impl Nameless {
     async fn read_registers(
         &mut self,
         heads: &BTreeMap<Name, Head>,
-        is_stolen: impl Fn(&Page) -> bool,
+        disowned: &BTreeSet<Name>,
     ) -> Result<Vec<Address>, Error> {
         let mut unread = Vec::new();
         let pages =
@@ -226,10 +219,9 @@ impl Nameless {
             // A thief's register must not keep what is no list from being taken down.
             self.needed.extend(page.list.filter(|_| page.links.is_ok()));
             self.needed.insert(page.record);
-            let is_stolen = is_stolen(&page);
             match page.links {
                 Err(Error::Closed) => return Err(Error::Closed),
-                links if is_stolen => self.stolen.push(links.unwrap_or_default()),
+                _ if disowned.contains(&page.register) => {}
                 Ok(links) => self.listed.entry(page.register).or_default().extend(links),
                 Err(Error::Unavailable(chunk)) if !self.given_up.contains(&page.register) => {
                     unread.push(chunk)
@@ -248,19 +240,11 @@ impl Nameless {
             let lines = lines.iter().filter(|line| target(line).is_some() == has_target);
             HashSet::<Address>::from_iter(lines.flat_map(|line| &line.known).copied())
         };
-        let (mut named, mut pieces, Self { stock, stolen, strays, .. }) =
-            (known(true), known(false), &mut *self);
-        named.extend(&seeking.stolen);
-        leave_out_older(stolen, strays, seeking.honest_before);
-        let stolen = HashSet::<&Link>::from_iter(stolen.iter().flatten());
-        strays.retain(|Stray { manifest, link, .. }| {
-            let is_stolen = seeking.honest_before == 0 || stolen.contains(link);
-            let is_meant = named.contains(manifest) || pieces.contains(manifest) && is_stolen;
+        let (named, written, stock) = (known(true), known(false), &self.stock);
+        self.strays.retain(|Stray { manifest, .. }| {
+            let is_meant = named.contains(manifest) || written.contains(manifest);
             !is_meant || stock.is(manifest, Mark::Data)
         });
-        if seeking.honest_before > 0 {
-            self.keep_undated(&std::mem::take(&mut pieces) - &named).await;
-        }
 
         // A bookmark says again what a register or a manifest may have said.
         let mut met = HashSet::<Link>::from_iter(self.strays.iter().map(|it| it.link.clone()));
@@ -268,35 +252,25 @@ impl Nameless {
         self.strays.sort_by_key(Stray::is_guessed);
         self.strays.retain(|stray| met.remove(&stray.link));
 
-        // It has been adopted, and has turned out to be a piece of a file or a thief's work.
-        // Those pieces show that the file was also saved by itself. Only its own link lets a purge take them.
+        // An adopted chunk may be a piece of a larger file, or a file by itself. That guess may hide it, but a purge
+        // takes it only by the link of a file that nobody has listed: a publisher can make a file of others' files.
+        let adopters = Vec::from_iter(seeking.adopters.iter().map(Name::register));
+        if !adopters.iter().any(|register| self.listed.contains_key(register)) {
+            return;
+        }
         let meant = lines.iter().filter(|line| !is_purge || line.is_own_link());
-        let mut cut = HashSet::<&Link>::from_iter(meant.filter_map(target));
-        cut.retain(|link| link.top().len() > 1);
-        // A publisher could otherwise make a file of other people's, and have those taken down with it.
-        self.listed.values().flatten().for_each(|listed| _ = cut.remove(listed));
-        for link in cut {
-            let Link::File(file) = link else { continue };
-            let last = self.reader.chunks_around(file, file.bytes.saturating_sub(1)).await;
-            pieces.extend(last.unwrap_or_else(|_| file.top.clone()));
+        let mut meant = HashSet::<&Link>::from_iter(meant.filter_map(target));
+        if is_purge {
+            meant.retain(|link| matches!(link, Link::File(_)) && link.top().len() > 1);
+            self.listed.values().flatten().for_each(|listed| _ = meant.remove(listed));
         }
-        for register in seeking.adopters.iter().map(Name::register) {
-            if let Some(adopted) = self.listed.get_mut(&register) {
-                adopted.retain(|link| !link.top().iter().any(|top| pieces.contains(top)));
-            }
+        let pieces = pieces::under(&self.reader, meant.into_iter()).await;
+        let is_piece = |link: &mut Link| matches!(link.top(), [only] if pieces.contains(only));
+        for register in &adopters {
+            let Some(adopted) = self.listed.get_mut(register) else { continue };
+            adopted.retain(|link| !link.top().iter().any(|top| written.contains(top)));
+            self.adopted_pieces.extend(adopted.extract_if(.., is_piece));
         }
-    }
-
-    /// Of what a stolen grant has `written`, keeps all that lies under none of the thief's links. A stamp has no time,
-    /// so the rest may be an unlisted small file, or its bookmark.
-    async fn keep_undated(&mut self, mut written: HashSet<Address>) {
-        let stolen = Vec::from_iter(
-            self.stolen.iter().flatten().map(|it| TakedownLine::new(it.clone(), String::new())),
-        );
-        let reader = stored_only(&self.reader, &self.stock);
-        let found = cover::compute(&reader, &stolen, &[], &|_, _| {}).await.unwrap_or_default();
-        found.lines.iter().flat_map(|line| &line.covered).for_each(|it| _ = written.remove(it));
-        self.needed.extend(written);
     }
 
     /// Those that spare, in groups that share a walk. No publisher can use up the budget of another's.
@@ -378,27 +352,12 @@ impl Nameless {
     }
 }
 
-/// Leaves on the `pages` only the links that were saved `since` that second.
-///
-/// A link can wait long to be listed. So a page's time is that of one record only, whose `put` has written the page.
-/// Bookmarks date those that have waited. If several have none, as from 0.4.0, any of them may be old.
-fn leave_out_older(pages: &mut [Vec<Link>], strays: &[Stray], since: u64) {
-    let mut first = HashMap::new();
-    for (link, time) in strays.iter().filter_map(|it| Some((&it.link, it.bookmarked_at?))) {
-        first.entry(link).and_modify(|it| *it = time.min(*it)).or_insert(time);
-    }
-    for page in pages {
-        let undated = page.iter().filter(|link| !first.contains_key(link)).count();
-        page.retain(|link| first.get(link).map_or(undated == 1, |time| *time >= since));
-    }
-}
-
 fn target(line: &TakedownLine) -> Option<&Link> {
     if let Target::Found(link) = &line.target { Some(link) } else { None }
 }
 
 /// The link of a file that is this chunk.
-fn piece(chunk: Address, bytes: usize) -> Link {
+pub(crate) fn piece(chunk: Address, bytes: usize) -> Link {
     Link::File(FileLink { bytes: bytes as u64, top: vec![chunk] })
 }
 

@@ -40,8 +40,6 @@ pub(crate) struct Stray {
     pub draft_of: Option<Root>,
     /// Whether it has the shape of a [leftover](leftovers). A record can have that too.
     pub is_leftover: bool,
-    /// For a bookmark, the second that it gives.
-    pub bookmarked_at: Option<u64>,
 }
 
 impl Stray {
@@ -61,7 +59,7 @@ pub(crate) struct Search<'a> {
 #[derive(Default)]
 struct Swept {
     manifests: Vec<(Address, Link)>,
-    bookmarks: Vec<(Address, (u64, Link))>,
+    bookmarks: Vec<(Address, Link)>,
     /// The links of the version records that no name leads to.
     drafts: HashMap<Link, (Name, u64)>,
     unread: Vec<Address>,
@@ -113,21 +111,15 @@ impl Search<'_> {
             if link.size() == Size::default() {
                 self.stock.mark(&manifest, Mark::Opened);
             } else {
-                strays.push(Stray { manifest, link, draft_of, is_leftover, bookmarked_at: None });
+                strays.push(Stray { manifest, link, draft_of, is_leftover });
             }
         }
-        for (manifest, (time, link)) in bookmarks {
+        for (manifest, link) in bookmarks {
             // Its manifests stay unmarked, or a thief's bookmark could hide a record and then be taken down.
             let tops = Branch::top(self.reader.shape(), &link).unwrap_or_default();
             let data = tops.iter().filter(|top| top.is_data());
             data.for_each(|top| self.stock.mark(&top.address(), Mark::Data));
-            strays.push(Stray {
-                manifest,
-                link,
-                draft_of: None,
-                is_leftover: false,
-                bookmarked_at: Some(time),
-            });
+            strays.push(Stray { manifest, link, draft_of: None, is_leftover: false });
         }
         Ok((strays, unread))
     }
@@ -219,8 +211,8 @@ impl Search<'_> {
             return self.mark(reader, below).await.map(drop);
         } else if let Ok(Version { name, number, link, .. }) = codec::decode(bytes) {
             lock(swept).drafts.extend(unpack_links(&link).map(|(link, _)| (link, (name, number))));
-        } else if let Some(dated) = register::dated_bookmark(bytes) {
-            lock(swept).bookmarks.push((address, dated));
+        } else if let Some(link) = register::bookmarked(bytes) {
+            lock(swept).bookmarks.push((address, link));
         } else if !register::is_list(bytes) {
             return Ok(());
         }
@@ -247,7 +239,11 @@ fn branches(shape: Shape, below: Below) -> Vec<Branch> {
 }
 
 /// If a reader would take `bytes` as a manifest, the link of all that lies under it, and what it names.
-fn as_manifest(shape: Shape, address: Address, bytes: &[u8]) -> Option<(Link, Vec<Branch>)> {
+pub(crate) fn as_manifest(
+    shape: Shape,
+    address: Address,
+    bytes: &[u8],
+) -> Option<(Link, Vec<Branch>)> {
     let manifest = Manifest::decode(bytes).ok()?;
     let folder = |size| Link::Folder(FolderLink { size, page: address });
     let link = match &manifest {

@@ -5,7 +5,7 @@ mod purges;
 use sectionstore_protocol::testing::key;
 
 use super::*;
-use crate::cover::Cover;
+use crate::cover::{Cover, Place};
 use crate::takedown::{View, cover_in, cover_names};
 use crate::testing::Memory;
 use crate::{CollectionVersion, Edit, FolderEntry, Sink};
@@ -57,8 +57,7 @@ impl Store {
         self.find(&[], &seeking(&[])).await.unlisted().await
     }
 
-    async fn cover(&self, mut line: TakedownLine, sparing: &Sparing) -> Cover {
-        line.parts = self.memory.reader().parts_of(&line).await;
+    async fn cover(&self, line: TakedownLine, sparing: &Sparing) -> Cover {
         let (lines, mut heads) = ([line], self.heads.clone());
         heads.retain(|name, _| !name.is_register());
         let (nameless, reader) = (self.find(&lines, sparing).await, self.memory.reader());
@@ -153,7 +152,11 @@ async fn a_listed_record_spares_although_it_lies_inside_but_adopted_pieces_of_a_
     let adopted = seeking(&[page.publisher(), key("grant", 9).public()]);
     assert_eq!(store.covered(whole(&file), &adopted).await, store.chunks(&file).await);
     let folder = store.folder(&[("file", &file)]);
-    assert_eq!(store.covered(whole(&folder), &adopted).await, [folder.top()[0]].into());
+    assert_eq!(store.covered(whole(&folder), &adopted).await, store.chunks(&folder).await);
+    let small = store.folder(&[("small", &pieces[0])]);
+    let lines = [whole(&small), whole(&folder)];
+    assert_eq!(set(&store.find(&lines, &adopted).await.adopted_pieces), set(&pieces));
+    assert_eq!(store.covered(whole(&small), &adopted).await, [small.top()[0]].into());
 }
 
 #[tokio::test]
@@ -246,17 +249,23 @@ async fn a_purge_deletes_a_folder_that_has_filled_over_several_versions() {
     let all = store.chunks(&link).await;
     assert_eq!(store.covered(line.clone(), &seeking(&[])).await, all);
     let first = store.memory.reader().resolve(&link, "a").await.unwrap();
-    let by_default = store.covered(line.clone(), &purging(false)).await;
+    let by_default = store.covered(line.clone(), &purging()).await;
     assert_eq!(by_default, &all - &store.chunks(&first).await);
-    assert_eq!(store.covered(line, &purging(true)).await, all);
+    assert_eq!(store.covered(line, &purging_in(1..=2, "box")).await, all);
 }
 
-fn purging(but_for_earlier_states: bool) -> Sparing {
-    Sparing { earlier_versions: true, but_for_earlier_states, ..seeking(&[]) }
+fn purging() -> Sparing {
+    Sparing { earlier_versions: true, ..seeking(&[]) }
+}
+
+/// A purge for which a person has named `path` in these versions of `maps`.
+fn purging_in(versions: std::ops::RangeInclusive<u64>, path: &str) -> Sparing {
+    let place = Place::Versions("maps".parse().unwrap(), versions, path.into());
+    Sparing { named: Some(vec![place]), ..purging() }
 }
 
 #[tokio::test]
-async fn a_purge_with_earlier_states_spares_by_other_paths_other_names_and_later_versions() {
+async fn a_purge_of_a_range_is_spared_by_other_paths_other_names_and_other_versions() {
     let (mut store, mut files) = (Store::new(), Vec::new());
     for name in ["a", "b", "c", "d"] {
         files.push((name, store.file(10).await));
@@ -273,7 +282,7 @@ async fn a_purge_with_earlier_states_spares_by_other_paths_other_names_and_later
     publish("deeds", None, &[("box", &d)]);
     let mut line = TakedownLine::new(second.link().clone(), "box".into());
     (line.named, line.target) = (Some(second.root()), Target::Found(full.clone()));
-    let purged = store.covered(line, &purging(true)).await;
+    let purged = store.covered(line, &purging_in(1..=2, "box")).await;
     assert_eq!(purged, [full.top()[0], files[0].1.top()[0]].into());
 }
 
@@ -415,7 +424,7 @@ async fn a_bookmark_spares_a_record_inside_another_unless_it_is_taken_down_itsel
     for link in [&small, &large, &large] {
         store.memory.publisher().bookmark(link).await.unwrap();
     }
-    for sparing in [seeking(&[]), purging(false)] {
+    for sparing in [seeking(&[]), purging()] {
         assert_eq!(store.covered(whole(&doomed), &sparing).await, [doomed.top()[0]].into());
         assert_eq!(store.covered(whole(&large), &sparing).await, store.chunks(&large).await);
     }
@@ -426,7 +435,7 @@ async fn a_bookmark_spares_a_record_inside_another_unless_it_is_taken_down_itsel
     // As for all that a thief has written.
     let all = BTreeSet::from_iter(store.memory.state().chunks.keys().copied());
     let line = TakedownLine::of_chunks(all.iter().copied().collect());
-    assert_eq!(store.covered(line, &purging(false)).await, all);
+    assert_eq!(store.covered(line, &purging()).await, all);
 }
 
 /// The line for `path` in `version`.
@@ -447,8 +456,8 @@ async fn what_looks_like_a_leftover_spares_from_a_purge_until_it_is_given_up() {
     assert_eq!(store.unlisted().await.unwrap().leftovers, std::slice::from_ref(&record));
     let line = named(&store, &first, "b").await;
     assert_eq!(store.covered(line.clone(), &seeking(&[])).await, store.chunks(&b).await);
-    assert_eq!(store.covered(line.clone(), &purging(false)).await, BTreeSet::new());
-    let sparing = Sparing { given_up: [Root::Link(record)].into(), ..purging(false) };
+    assert_eq!(store.covered(line.clone(), &purging()).await, BTreeSet::new());
+    let sparing = Sparing { given_up: [Root::Link(record)].into(), ..purging() };
     assert_eq!(store.covered(line, &sparing).await, store.chunks(&b).await);
 }
 
@@ -483,7 +492,7 @@ async fn a_withdrawn_page_that_no_member_has_stops_a_purge_until_it_is_given_up_
     notices.add_pieces(&pieces);
     let (lines, reader, heads) = ([whole(&doomed)], store.memory.reader(), BTreeMap::new());
     for lost in [BTreeSet::new(), [page].into()] {
-        let sparing = Sparing { lost, ..purging(false) };
+        let sparing = Sparing { lost, ..purging() };
         let mut nameless = store.find(&lines, &sparing).await;
         nameless.takedowns.follow(&notices);
         let (cover, _) =

@@ -23,13 +23,8 @@ const COUNTER_BITS: u32 = 31;
 
 /// The link in `chunk`, if that reads as a bookmark.
 pub fn bookmarked(chunk: &[u8]) -> Option<Link> {
-    Some(dated_bookmark(chunk)?.1)
-}
-
-/// The same with the second at which it was made, by its publisher's clock.
-pub fn dated_bookmark(chunk: &[u8]) -> Option<(u64, Link)> {
-    let (nonce, link) = codec::decode::<(u64, _)>(chunk.strip_prefix(&MARK)?).ok()?;
-    Some((nonce >> COUNTER_BITS, link))
+    let (_nonce, link) = codec::decode::<(u64, _)>(chunk.strip_prefix(&MARK)?).ok()?;
+    Some(link)
 }
 
 /// The bookmarks that `link` can have, from the `first` nonce on. An empty file needs none.

@@ -23,7 +23,6 @@ use sectionstore_protocol::names::{Head, StampedVersion};
 use sectionstore_protocol::{Address, Grant, Name, Network, codec};
 
 pub use self::bookmark::bookmarked;
-pub(crate) use self::bookmark::dated_bookmark;
 pub use self::notes::Notes;
 pub use self::pages::Page;
 use crate::versions::now;

@@ -4,12 +4,12 @@
 //! |---|---|
 //! | `lists` | learns what has been taken down |
 //! | `cover` | finds the chunks under some paths that no other path reaches |
-//! | `parts` | lists what lies in a withdrawn folder |
+//! | `among` | finds the records that some chunks belong to |
 //! | `stamps` | finds who has saved a chunk first |
 
+mod among;
 pub mod cover;
 mod lists;
-mod parts;
 mod stamps;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -24,7 +24,7 @@ use sectionstore_protocol::notice::{Takedown, Takedowns};
 use sectionstore_protocol::{Address, Name, codec};
 use tokio::time::sleep;
 
-use self::cover::{Collection, Cover, GivenUp, Paths, TakedownLine};
+use self::cover::{Collection, Cover, GivenUp, Paths, Place, TakedownLine};
 pub use self::stamps::Stamped;
 use crate::adopt::{Nameless, Seeking, Stock};
 use crate::history::History;
@@ -46,9 +46,8 @@ pub struct Sparing {
     pub nameless: Option<Seeking>,
     /// Whether the earlier versions spare too. A purge needs that, as citations lead there.
     pub earlier_versions: bool,
-    /// Whether those spare nothing by a line's own path. Only the steward can tell a folder that has filled over
-    /// several versions from an honest one to which a thief has added.
-    pub but_for_earlier_states: bool,
+    /// For a purge, the only paths that spare nothing. They take the place of the lines' own.
+    pub named: Option<Vec<Place>>,
     /// Versions, whole names or links that spare as far as they can be read, and are never unread.
     pub given_up: HashSet<Root>,
     /// The chunks that have been given up as lost. A purge waits for any other part of a listed record.
@@ -90,6 +89,9 @@ pub struct NetworkCover {
     pub witnesses: usize,
     /// The folders that spare, although they look like what an edit or a lost race has left behind.
     pub guessed: Vec<Link>,
+    /// The adopted chunks that spare nothing, as they are pieces of a larger file under a line. Each may also
+    /// have been saved as a file by itself.
+    pub adopted_pieces: Vec<Link>,
     /// Where the names stood.
     pub heads: BTreeMap<Name, Head>,
     /// Whether a section has been re-founded, which may have lost names or set them back.
@@ -300,13 +302,22 @@ async fn cover_once(
         cover_names(&reader, lines, sparing, (&heads, nameless.as_ref())).await?;
     cover.unread = cover.unread.or(unheard);
     let witnesses = nameless.as_ref().map_or(0, Nameless::witnesses);
-    let (doubt, pieces, strays) =
-        nameless.map(|it| (it.doubt, it.pieces, it.strays)).unwrap_or_default();
+    let (doubt, pieces, strays, adopted_pieces) =
+        nameless.map(|it| (it.doubt, it.pieces, it.strays, it.adopted_pieces)).unwrap_or_default();
     let spares = |link| cover.lines.iter().any(|line| line.spared_in_records.contains_key(link));
     let guessed = strays.iter().filter(|stray| stray.is_guessed() && spares(&stray.link));
     let guessed = guessed.map(|stray| stray.link.clone()).collect();
-    let found =
-        NetworkCover { cover, needed, doubt, pieces, witnesses, guessed, heads, is_refounded };
+    let found = NetworkCover {
+        cover,
+        needed,
+        doubt,
+        pieces,
+        witnesses,
+        guessed,
+        adopted_pieces,
+        heads,
+        is_refounded,
+    };
     Ok((found, strays.into_iter().map(|stray| stray.link).collect()))
 }
 
@@ -372,15 +383,7 @@ pub(crate) async fn cover_names(
         versions.sort_by_key(|version| version.given_up);
         walks.extend(versions.chunk_by(|a, b| a.given_up == b.given_up).map(<[_]>::to_vec));
     }
-    let mut in_versions = Paths::exact(lines, |line| line.holds_in_versions);
-    for line in lines
-        .iter()
-        .enumerate()
-        .filter(|(_, it)| it.holds_in_versions && sparing.but_for_earlier_states)
-    {
-        in_versions.cover_earlier_states(line);
-    }
-    let paths = (Paths::exact(lines, |_| true), in_versions);
+    let paths = sparing.named.as_deref().map_or_else(|| Paths::exact(lines), Paths::of_places);
     let walks =
         walks.into_iter().chain(nameless.into_iter().flat_map(|it| it.collections(sparing)));
     // Nodes that have taken a known chunk away with them may also have all that shows an unlisted record.

@@ -25,6 +25,8 @@ pub struct Delivery {
     pub lift: bool,
     /// Whether the command has worked its takedowns out from the network's. It may then end a withdrawal, or purge.
     pub knows_takedowns: bool,
+    /// Whether they are those of `steward purge --undo`.
+    pub undoes_purge: bool,
     /// The network's notices, if the command has found that these undo nothing of those.
     pub compared: Versions,
     /// What the command has built on. Any later notice is then another copy's, and ends it.
@@ -80,7 +82,8 @@ impl Delivery {
         );
         let Versions { root, steward, .. } = theirs.versions();
         if (root, steward) != (compared.root, compared.steward) {
-            let undone = Undone::by(own, theirs, network);
+            let mut undone = Undone::by(own, theirs, network);
+            undone.purge &= !self.undoes_purge;
             if self.knows_takedowns { undone.but_for_withdrawals() } else { undone }
                 .refuse(*lift)?;
             ensure_not_late(own, theirs, *lift)?;

@@ -1,4 +1,4 @@
-//! Waiting until every section refuses what is revoked.
+//! Waiting until every section has adopted a notice.
 
 use std::time::Duration;
 
@@ -19,19 +19,8 @@ const SECTIONS_AT_ONCE: usize = 64;
 
 /// Fails, naming the sections, unless all adopt the revocations of `own` in time.
 pub async fn await_revocations(client: &Client, own: &Notices, patience: Patience) -> Result<()> {
-    let wait = async {
-        while let prefixes @ [_, ..] = &behind(client, own).await?[..] {
-            // Each lookup also hands the notices to the nodes that it asks.
-            let look = async |prefix: &Prefix| drop(client.locate(prefix.first()).await);
-            stream::iter(prefixes).for_each_concurrent(SECTIONS_AT_ONCE, look).await;
-            sleep(PAUSE).await;
-        }
-        Ok(())
-    };
-    if let Ok(ended) = timeout(patience.duration(), wait).await {
-        return ended;
-    }
-    let names = Vec::from_iter(behind(client, own).await?.iter().map(|it| format!("/{it}")));
+    let has_them = |theirs: &Notices| is_adopted(client.network(), own, theirs);
+    let names = await_sections(client, &has_them, patience).await?;
     if names.is_empty() {
         return Ok(());
     }
@@ -42,11 +31,33 @@ pub async fn await_revocations(client: &Client, own: &Notices, patience: Patienc
     )
 }
 
+/// Waits until the notices of every section pass `is_adopted`. Gives the names of those that are not in time.
+pub async fn await_sections(
+    client: &Client,
+    is_adopted: &dyn Fn(&Notices) -> bool,
+    patience: Patience,
+) -> Result<Vec<String>> {
+    let wait = async {
+        while let prefixes @ [_, ..] = &behind(client, is_adopted).await?[..] {
+            // Each lookup also hands the notices to the nodes that it asks.
+            let look = async |prefix: &Prefix| drop(client.locate(prefix.first()).await);
+            stream::iter(prefixes).for_each_concurrent(SECTIONS_AT_ONCE, look).await;
+            sleep(PAUSE).await;
+        }
+        Ok(())
+    };
+    if let Ok(ended) = timeout(patience.duration(), wait).await {
+        return ended.map(|()| Vec::new());
+    }
+    Ok(Vec::from_iter(behind(client, is_adopted).await?.iter().map(|it| format!("/{it}"))))
+}
+
 /// The parts of the network that the `client`'s map does not show to have adopted them.
-async fn behind(client: &Client, own: &Notices) -> Result<Vec<Prefix>> {
+async fn behind(client: &Client, is_adopted: &dyn Fn(&Notices) -> bool) -> Result<Vec<Prefix>> {
     let map = client.map().await?;
-    let behind = map.anchors().iter().filter(|(_, anchor)| {
-        anchor.section().is_none_or(|it| !is_adopted(client.network(), own, &it.notices))
-    });
+    let behind = map
+        .anchors()
+        .iter()
+        .filter(|(_, anchor)| anchor.section().is_none_or(|it| !is_adopted(&it.notices)));
     Ok(behind.map(|(prefix, _)| *prefix).collect())
 }

@@ -64,6 +64,16 @@ pub async fn list(
     let unrecorded =
         json!({ "withdrawn": unrecorded["withdrawn"], "purged": unrecorded["purged"] });
     console.report(&json!({ "withdrawals": all, "unrecorded": unrecorded }), text)?;
+    for Withdrawal { number, is_returning, written_by, .. } in &withdrawals.all {
+        let program = program();
+        if *is_returning {
+            note(format_args!("To finish an undo: {program} steward purge --undo {number}"));
+        } else if written_by.is_some() {
+            note(format_args!(
+                "To see a grant's versions and links: {program} steward withdraw --list {number}"
+            ));
+        }
+    }
     let served = withdrawals.withdrawn().iter().filter(|c| takedowns.of(c).is_none()).count();
     ensure!(
         served == 0,

@@ -1,17 +1,22 @@
 //! The steward's commands that take records down, and the folder's record of what they have done.
 
-mod earlier;
+mod candidates;
+mod copy;
+mod forget;
 mod list;
 mod outage;
 mod purge;
 mod refusal;
 mod related;
-mod remains;
 mod savers;
+mod search;
+mod spares;
 pub mod undelivered;
+mod unpurge;
 mod withdraw;
 mod withdrawals;
 
+pub use copy::CopyFlags;
 pub use purge::Purge;
 pub use withdraw::Withdraw;
 pub use withdrawals::Withdrawals;

@@ -15,7 +15,7 @@ const WITNESSES_PER_MEMBER: usize = 256;
 const SECTIONS_AT_ONCE: usize = 16;
 
 /// Fails if an outage could have gone unseen among so many [`witnesses`](sectionstore_client::NetworkCover).
-pub async fn ensure_none(client: &Client, witnesses: usize) -> Result<()> {
+pub async fn ensure_none(client: &Client, witnesses: usize, nothing: &str) -> Result<()> {
     let sections = client.scan_network().await?.complete()?.sections;
     let members: usize = sections.iter().map(|section| section.members.len()).sum();
     if witnesses >= WITNESSES_PER_MEMBER * members {
@@ -27,7 +27,7 @@ pub async fn ensure_none(client: &Client, witnesses: usize) -> Result<()> {
         // A saved chunk has had so many holders.
         if absent >= RECEIPTS {
             bail!(
-                "nothing is purged, as {absent} nodes of section /{} have lately gone silent, and may have all that \
+                "{nothing}, as {absent} nodes of section /{} have lately gone silent, and may have all that \
                  shows a record without a name: wait until they are back. If they will not be, give --spare for \
                  any link of 0.3.0 or the library that may share a file with this, and add --without-absent-nodes",
                 section.prefix()

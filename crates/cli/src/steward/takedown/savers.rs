@@ -7,24 +7,27 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use sectionstore_client::Client;
 use sectionstore_client::cover::LineOutcome;
-use sectionstore_protocol::Address;
+use sectionstore_protocol::{Address, PublicKey};
 
 use super::withdrawals::Withdrawals;
 use crate::console::count;
 
 /// Leaves in what `goes` only the chunks whose stamps are by the grants of a `chosen` withdrawal that covers them.
-/// Gives a warning if there were others.
+/// An undone purge has saved its chunks under one of the `stewards` grants, which count too. Gives a warning if there were others.
 pub async fn leave_what_others_saved(
     client: &Client,
     withdrawals: &mut Withdrawals,
     chosen: impl Iterator<Item = (usize, &LineOutcome)>,
-    goes: &mut BTreeSet<Address>,
+    (goes, stewards): (&mut BTreeSet<Address>, &[PublicKey]),
 ) -> Result<Option<String>> {
     let (mut left, mut is_unsure) = (std::mem::take(goes), false);
     for (at, LineOutcome { covered, .. }) in chosen {
         let withdrawal = &mut withdrawals.all[at];
         let savers = client.savers(&withdrawal.line(true)).await?;
         withdrawal.savers.extend(savers.into_iter().chain(withdrawal.written_by));
+        if !withdrawal.savers.is_empty() {
+            withdrawal.savers.extend(stewards);
+        }
         let asked = covered.iter().filter(|chunk| left.contains(chunk)).copied().collect();
         let own = client.saved_by(&withdrawal.savers, asked).await?;
         is_unsure |= own.undecided > 0;

@@ -1,4 +1,4 @@
-//! A purge that was signed and stored, and has reached no node.
+//! A purge, or the undo of one, that was signed and stored, and has reached no node.
 //!
 //! Only `steward purge` may deliver a purge, as only that looks at what other records need just then.
 
@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use sectionstore_protocol::Notices;
 use sectionstore_protocol::notice::Versions;
 
+use super::Withdrawals;
 use crate::console::note;
 use crate::steward::descent;
 use crate::steward::folder::Steward;
@@ -45,7 +46,10 @@ pub fn forget(steward: &mut Steward, theirs: &Notices) -> Result<()> {
     let changes = Vec::from_iter(changes.filter(|it| it.1).map(|it| it.0)).join(", ");
     // Otherwise the nodes that have answered are behind what this folder has delivered.
     let is_new = steward.ticket.notices.versions().root <= theirs.versions().root;
-    if purges_more(own, theirs)
+    let is_undo = own.versions().root > theirs.versions().root
+        && own.root().purged != network.purged
+        && Withdrawals::load(&steward.dir).is_ok_and(|it| !it.returning().is_empty());
+    if (is_undo || purges_more(own, theirs))
         && own.root().steward == network.steward
         && (changes.is_empty() || is_new)
     {
@@ -55,7 +59,7 @@ pub fn forget(steward: &mut Steward, theirs: &Notices) -> Result<()> {
         kept.add_pieces(&pieces);
         steward.notices = kept;
         note(
-            "warning: a purge has ended before any node heard of it: run it again if it is still meant",
+            "warning: a purge or its undo has ended before any node heard of it: run it again if it is still meant",
         );
         if !changes.is_empty() {
             note(format_args!(

@@ -22,6 +22,7 @@ use super::list::list;
 use super::refusal::ensure_refused;
 use super::related::Related;
 use super::withdrawals::{LOST, Withdrawal, Withdrawals};
+use super::{candidates, spares};
 use crate::console::{self, Console, count, note, program};
 use crate::steward::announce::store_and_deliver;
 use crate::steward::folder::Steward;
@@ -66,9 +67,9 @@ struct Action {
     /// Chunks by their addresses, as `audit` shows them. It is for those that no link leads to, and takes only those that no node gives
     #[arg(long, value_name = "ADDRESS", num_args = 1..)]
     chunks: Vec<Address>,
-    /// Show the withdrawals with their numbers
-    #[arg(long)]
-    list: bool,
+    /// Show the withdrawals with their numbers. With a number, show the versions and links that its purge could name
+    #[arg(long, value_name = "NUMBER")]
+    list: Option<Option<u64>>,
     /// Let readers have this withdrawal's records again
     #[arg(long, value_name = "NUMBER")]
     undo: Option<u64>,
@@ -80,8 +81,11 @@ struct Action {
 impl Withdraw {
     pub async fn run(self, console: Console) -> Result<()> {
         let work = async |client: &Client, steward: Steward, withdrawals| match self.action.list {
-            true => list(client, &steward.dir, &withdrawals, console).await,
-            false => self.change(client, steward, withdrawals, console).await,
+            Some(None) => list(client, &steward.dir, &withdrawals, console).await,
+            Some(Some(number)) => {
+                candidates::show(client, &steward, &withdrawals, number, console).await
+            }
+            None => self.change(client, steward, withdrawals, console).await,
         };
         self.common.run(work).await
     }
@@ -99,11 +103,6 @@ impl Withdraw {
         let takedowns = in_force(client, theirs.clone(), &steward.notices).await?;
         let own = steward.notices.clone();
         steward.catch_up(&theirs, self.overrule)?;
-        withdrawals.may_lack_spares = !self.action.again
-            && (withdrawals.may_lack_spares
-                || withdrawals.may_be_behind(&theirs)
-                || withdrawals.is_behind(&steward.notices));
-        withdrawals.offline_since.take_if(|_| self.action.again);
         let mut of_others = Vec::from_iter(self.meet_undos(&mut withdrawals, &own, &theirs)?);
         let recorded = withdrawals.withdrawn();
         let kept = self.kept_manifests(client, &takedowns);
@@ -143,6 +142,7 @@ impl Withdraw {
             withdrawals.all[*at].withdrawn.retain(|chunk| is_lost || recorded.contains(chunk));
         }
         withdrawals.take(&found);
+        of_others.extend(hidden_pieces(&found, &new));
         let NetworkCover { cover, doubt, .. } = found;
         if let Some(undone) = &undone {
             let under =
@@ -157,6 +157,7 @@ impl Withdraw {
         withdrawals.add_unrecorded(unknown.filter(|c| !takedowns.is_purged(c)).collect());
         let mut after = withdrawals.withdrawn();
         after.retain(|chunk| !takedowns.is_purged(chunk));
+        after.extend(withdrawals.returning());
 
         of_others.extend(self.spared_but_hidden(client, &withdrawals, &takedowns).await?);
 
@@ -187,6 +188,7 @@ impl Withdraw {
         let check = self.deliver(client, steward, &withdrawals, is_behind).await?;
         kept.inspect(|kept| kept.forget(after.iter().copied()));
         check.run(client, self.common.patience).await?;
+        spares::bookmark(client, &self.common.folder.dir, &mut withdrawals).await?;
         let versions = Vec::from_iter(new.iter().filter_map(|at| withdrawals.all[*at].named()));
         after.extend(takedowns.all(Takedown::Purged));
         ensure_refused(client, &self.action.what, &versions, after).await?;
@@ -304,7 +306,14 @@ impl Withdraw {
             for (path, target) in twins {
                 let what = Reference::new(root.clone(), &path).to_string();
                 let place = Some((link.clone(), path, target?));
-                all.push(Withdrawal { what, place, is_of_newest, ..blank.clone() });
+                let is_of_one_version = !is_of_newest;
+                all.push(Withdrawal {
+                    what,
+                    place,
+                    is_of_newest,
+                    is_of_one_version,
+                    ..blank.clone()
+                });
             }
         }
         let sparing = Sparing { links: self.spare.clone(), ..Sparing::default() };
@@ -397,7 +406,7 @@ fn say_what_is_next() {
     note(format_args!(
         "Nodes and gateways refuse it within seconds. Clear the cache of any proxy in front of them.\n\
          To undo it: {program} steward withdraw --undo NUMBER\n\
-         To delete the copies for good: {program} steward purge NUMBER",
+         To delete it from the nodes: {program} steward purge NUMBER",
         program = program()
     ));
 }
@@ -475,6 +484,23 @@ fn effect(withdrawal: &Withdrawal, outcome: &LineOutcome) -> String {
     text + "."
 }
 
+/// Names the adopted chunks that the `new` lines cover, as pieces of larger files.
+fn hidden_pieces(found: &NetworkCover, new: &[usize]) -> Option<String> {
+    let covered = BTreeSet::from_iter(new.iter().flat_map(|at| &found.cover.lines[*at].covered));
+    let mut hidden = found.adopted_pieces.clone();
+    hidden.retain(|link| link.top().iter().any(|chunk| covered.contains(chunk)));
+    let shown = hidden.iter().take(MOST_RECORDS_SHOWN).map(|link| format!("\n  {link}"));
+    (!hidden.is_empty()).then(|| {
+        format!(
+            "this also hides {} that `steward adopt` has listed as small files, and that are pieces of a larger file \
+             here. If one is a record of its own, undo this, and ask again with --spare. `withdraw --list NUMBER` \
+             shows them all:{}",
+            count(hidden.len(), "chunk"),
+            String::from_iter(shown)
+        )
+    })
+}
+
 fn doubts(cover: &Cover, doubt: Option<Error>) -> Vec<String> {
     let unread = cover.unread.iter().map(|cause| {
         format!("less may be spared than should be, as a collection is not all known: {cause}")
@@ -498,11 +524,12 @@ fn warnings(withdrawal: &Withdrawal, outcome: &LineOutcome) -> Vec<String> {
         outcome.has_namesake.then_some(other)
     };
     let unread = outcome.unread.iter().map(|cause| format!("{what} may have more chunks: {cause}"));
-    readable.into_iter().chain(kept_by_records(what, outcome)).chain(unread).collect()
+    let records = kept_by_records(what, outcome, "withdraw it again together with the links");
+    readable.into_iter().chain(records).chain(unread).collect()
 }
 
 /// Names the records without a name that spare most of `what`. No other command shows an unlisted one.
-pub fn kept_by_records(what: &str, outcome: &LineOutcome) -> Option<String> {
+pub fn kept_by_records(what: &str, outcome: &LineOutcome, advice: &str) -> Option<String> {
     let records = outcome.spared_in_records.iter();
     let mut records =
         Vec::from_iter(records.map(|(link, chunks)| (Reverse(*chunks), link.to_string())));
@@ -513,8 +540,7 @@ pub fn kept_by_records(what: &str, outcome: &LineOutcome) -> Option<String> {
     });
     (!records.is_empty()).then(|| {
         format!(
-            "parts of {what} are spared for {} without a name. If those parts should go, withdraw it \
-             again together with the links:{}",
+            "parts of {what} are spared for {} without a name. If those parts should go, {advice}:{}",
             count(records.len(), "record"),
             String::from_iter(shown)
         )

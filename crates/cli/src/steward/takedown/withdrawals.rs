@@ -7,13 +7,14 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{ErrorKind, Read};
 use std::path::Path;
-use std::time::SystemTime;
 
 use anyhow::{Context, Result};
-use sectionstore_client::cover::{Cover, TakedownLine, Target};
-use sectionstore_client::{Link, NetworkCover, Root};
-use sectionstore_protocol::notice::{List, Serial, Takedowns};
-use sectionstore_protocol::{Address, Notices, PublicKey};
+use sectionstore_client::cover::{Cover, TakedownLine};
+use sectionstore_client::{Link, NetworkCover};
+use sectionstore_protocol::notice::List;
+use sectionstore_protocol::{Address, Notices};
+use sectionstore_steward::withdrawal::is_served;
+pub use sectionstore_steward::withdrawal::{LOST, UNRECORDED, Withdrawal};
 use serde::{Deserialize, Serialize};
 
 use crate::console::count;
@@ -23,10 +24,6 @@ use crate::steward::folder::Steward;
 const FILE: &str = "withdrawals.json";
 /// How this release's file begins.
 const START: &[u8; 11] = br#"{"numbered""#;
-/// What stands for chunks in the notice of which the steward's folder has no record.
-pub const UNRECORDED: &str = "chunks that were withdrawn with another copy of this folder";
-/// How a withdrawal of lost chunks begins to describe itself. No name has a space.
-pub const LOST: &str = "chunks by address";
 const STAYS_UNDONE: &str = "That stays so, until `steward withdraw --again` takes it down.";
 
 #[derive(Default, Serialize, Deserialize)]
@@ -40,143 +37,16 @@ pub struct Withdrawals {
     /// The [revision](sectionstore_protocol::notice::StewardNotice::revision) that this record is.
     #[serde(default)]
     pub revision: u64,
-    /// Whether it has been behind, and the steward has not yet said by `withdraw --again` that `spare` is whole.
-    #[serde(default)]
-    pub may_lack_spares: bool,
-    /// The steward's notice after which the folder has signed offline, until it has itself delivered that without
-    /// `--lift`. Another machine may have lifted it over a newer copy's.
-    #[serde(default)]
-    pub offline_since: Option<Serial>,
     /// Every link that a command has been asked to spare, and that has not been withdrawn by itself since.
     #[serde(default)]
     pub spare: Vec<Link>,
-    /// Whether `spare` has grown since the last revision.
+    /// Those of them that the network has a [bookmark](super::spares) of.
     #[serde(default)]
-    pub has_unsigned_spares: bool,
+    pub bookmarked: Vec<Link>,
     pub all: Vec<Withdrawal>,
     /// Those that another copy of the folder has undone, or a thief, and the undone parts of others. Only `withdraw --again` signs them.
     #[serde(default)]
     pub set_aside: Vec<Withdrawal>,
-}
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Withdrawal {
-    pub number: u64,
-    /// What the steward has asked for.
-    pub what: String,
-    /// The link, the path in it and what that leads to. None if it is only a set of chunks.
-    pub place: Option<(Link, String, Link)>,
-    /// Whether this command was given it as `NAME/path`. A version that comes meanwhile then spares nothing there.
-    #[serde(skip)]
-    pub is_of_newest: bool,
-    /// Where releases up to 0.4.0 have kept [`Withdrawals::spare`].
-    #[serde(default, skip_serializing)]
-    pub spare: Vec<Link>,
-    /// Whether such a release seems to have withdrawn this link after it had spared it. Its file cannot prove that
-    /// order, so the link stays spared until this very withdrawal is purged.
-    #[serde(default)]
-    pub follows_old_spare: bool,
-    pub withdrawn: BTreeSet<Address>,
-    pub purged: BTreeSet<Address>,
-    /// The grant, if this is all that one has written.
-    #[serde(default)]
-    pub written_by: Option<PublicKey>,
-    /// The newest version of that grant's register, if the grant is revoked. With that withdrawn, nothing that
-    /// the register lists is due. It is in no [line](Self::line), as no other takedown can cover a version.
-    #[serde(default)]
-    pub register: Option<Address>,
-    /// The grants that have saved it, as a purge has found them. A later one could no longer tell.
-    #[serde(default)]
-    pub savers: BTreeSet<PublicKey>,
-    /// What a purge has left of a folder, by paths from the version's top. The pages that said so may be gone.
-    #[serde(default)]
-    pub parts: Vec<(String, Link)>,
-    /// The same for the chunks of records that a grant has listed since this second.
-    #[serde(default)]
-    pub stolen: (u64, BTreeSet<Address>),
-    /// The highest number that any withdrawal had when this one was last asked for.
-    #[serde(default)]
-    pub asked_after: u64,
-    /// When it was last signed, until a purge has waited for it to be known. No rule goes by the time itself.
-    #[serde(default)]
-    pub signed_at: Option<SystemTime>,
-}
-
-impl Withdrawal {
-    /// How `--json` shows it.
-    pub fn describe(&self, spared: impl Serialize) -> serde_json::Value {
-        let hex = |all: &BTreeSet<Address>| Vec::from_iter(all.iter().map(Address::to_string));
-        serde_json::json!({
-            "number": self.number, "what": self.what, "spared": spared,
-            "withdrawn": hex(&self.withdrawn), "purged": hex(&self.purged),
-        })
-    }
-
-    /// As readers meet it, after the purges of other copies of the folder too.
-    pub fn under(&self, takedowns: &Takedowns) -> Self {
-        let mut now = self.clone();
-        now.purged.extend(now.withdrawn.extract_if(.., |chunk| takedowns.is_purged(chunk)));
-        now
-    }
-
-    /// Whether its chunks were given up as lost.
-    pub fn is_lost(&self) -> bool {
-        self.what.starts_with(LOST)
-    }
-
-    /// Whether nodes serve any of its chunks, if their notices are `theirs`.
-    fn is_ended_by(&self, theirs: &Notices) -> bool {
-        self.withdrawn.iter().any(|chunk| is_served(theirs, chunk))
-    }
-
-    /// Whether more is ended than the chunks that another's undo has freed.
-    fn is_wholly_ended_by(&self, theirs: &Notices) -> bool {
-        let tops = self.top().iter().filter(|top| self.withdrawn.contains(top));
-        tops.chain(&self.register).any(|chunk| is_served(theirs, chunk))
-            || self.withdrawn.iter().all(|chunk| is_served(theirs, chunk))
-    }
-
-    /// The chunks without which no reader gets what was asked for.
-    pub fn top(&self) -> &[Address] {
-        self.place.as_ref().map_or(&[], |(.., link)| link.top())
-    }
-
-    /// Whether it is a file of one chunk, by its own link. Any small file with that chunk is the same record.
-    pub fn is_one_chunk(&self) -> bool {
-        let is_file = matches!(&self.place, Some((Link::File(_), ..)));
-        is_file && self.withdrawn.len() <= 1 && self.place.iter().all(|it| it.0.top().len() == 1)
-    }
-
-    /// Its paths, and the chunks that it has withdrawn. No others are looked for if it `is_closed`.
-    pub fn line(&self, is_closed: bool) -> TakedownLine {
-        let known = Vec::from_iter(self.withdrawn.iter().copied());
-        let Some((root, path, link)) = self.place.clone() else {
-            return TakedownLine::of_chunks(known);
-        };
-        let named = match self.named() {
-            Some(Root::Name(name, _)) if self.is_of_newest => Some(Root::Name(name, None)),
-            named => named,
-        };
-        TakedownLine {
-            named,
-            target: Target::Found(link),
-            known,
-            parts: self.parts.clone(),
-            is_closed,
-            ..TakedownLine::new(root, path)
-        }
-    }
-
-    /// Its link, if it was asked for by that alone.
-    fn own_link(&self) -> Option<&Link> {
-        let (root, path, _) = self.place.as_ref()?;
-        (self.named().is_none() && path.split('/').all(str::is_empty)).then_some(root)
-    }
-
-    /// The version by which its [place](Self::place) was given, if not by a link.
-    pub fn named(&self) -> Option<Root> {
-        self.what.split('/').next()?.parse().ok().filter(|start| matches!(start, Root::Name(..)))
-    }
 }
 
 impl Withdrawals {
@@ -188,10 +58,9 @@ impl Withdrawals {
             read => serde_json::from_str(&read.with_context(cannot)?).with_context(cannot)?,
         };
         loaded.take_over_old_spares();
-        // Releases up to 0.4.0 have not noted this, nor what a purge was told to spare.
+        // Releases up to 0.4.0 have not noted this.
         for old in loaded.all.iter_mut().filter(|it| it.asked_after == 0) {
             old.asked_after = loaded.numbered;
-            loaded.may_lack_spares |= !old.purged.is_empty();
         }
         Ok(loaded)
     }
@@ -215,38 +84,6 @@ impl Withdrawals {
         self.revision < theirs.steward().revision
     }
 
-    /// The same, or an earlier release has signed since. That drops the revision, even one that it overrules.
-    pub fn may_be_behind(&self, theirs: &Notices) -> bool {
-        self.is_behind(theirs)
-            || self.revision > 0 && theirs.steward().revision == 0 && has_takedowns(theirs)
-    }
-
-    /// Notes in the `steward`'s folder that it [may lack spares](Self::may_lack_spares), if the notice that now follows
-    /// its `own` is about to hide that. `theirs` are the network's, or blank if it signs offline.
-    pub fn note_doubt(steward: &Steward, own: &Notices, theirs: &Notices) -> Result<()> {
-        let Steward { dir, notices, .. } = steward;
-        let [revision, later] = [own, theirs].map(|it| it.steward().revision);
-        let is_in_doubt = if *theirs == Notices::default() {
-            revision == 0 && has_takedowns(own)
-        } else {
-            let is_overruled = theirs.versions().steward > own.versions().steward;
-            Self::revision_over(own, theirs) > revision || is_overruled && later != revision
-        };
-        // A slight change outranks no other copy's takedown, and every new network begins with some.
-        let may_be_lifted =
-            *theirs == Notices::default() && (has_takedowns(own) || !notices.differs_slightly(own));
-        // A record that cannot be read purges nothing.
-        match (is_in_doubt || may_be_lifted).then(|| Self::load(dir)) {
-            Some(Ok(mut stored)) => {
-                stored.may_lack_spares |= is_in_doubt;
-                stored.offline_since =
-                    stored.offline_since.or(may_be_lifted.then(|| own.versions().steward));
-                stored.save(dir)
-            }
-            _ => Ok(()),
-        }
-    }
-
     /// The revision of a notice that overrules `theirs`, from a folder that has `own`.
     pub fn revision_over(own: &Notices, theirs: &Notices) -> u64 {
         let is_later = theirs.versions().steward > own.versions().steward;
@@ -261,7 +98,6 @@ impl Withdrawals {
     pub fn sign(&mut self, steward: &mut Steward, withdrawn: List) -> Result<()> {
         let Steward { key, network, notices, .. } = steward;
         self.revision = self.revision.max(notices.steward().revision).saturating_add(1);
-        self.has_unsigned_spares = false;
         Ok(notices.amend_steward(network, &key.secret, |notice| {
             (notice.withdrawn, notice.revision) = (withdrawn, self.revision)
         })?)
@@ -296,7 +132,7 @@ impl Withdrawals {
 
     /// Gives its index. One that is there already is the same withdrawal, asked for again.
     pub fn add(&mut self, new: Withdrawal) -> usize {
-        let is_same = |old: &Withdrawal| old.place == new.place && old.what == new.what;
+        let is_same = |old: &Withdrawal| old.is_same(&new);
         self.set_aside.retain(|old| !is_same(old));
         let Some(index) = self.all.iter().position(is_same) else {
             self.numbered += 1;
@@ -307,6 +143,22 @@ impl Withdrawals {
         self.all[index].written_by = new.written_by;
         self.all[index].register = new.register;
         self.all[index].is_of_newest |= new.is_of_newest;
+        self.all[index].is_of_one_version &= new.is_of_one_version;
+        index
+    }
+
+    /// Gives the index of the withdrawal that is `old`. If that is off the record, it comes back without its chunks,
+    /// and under its own number unless another has that.
+    pub fn bring_back(&mut self, old: &Withdrawal) -> usize {
+        if let Some(index) = self.all.iter().position(|it| it.is_same(old)) {
+            return index;
+        }
+        self.set_aside.retain(|it| !it.is_same(old));
+        let is_taken = self.all.iter().chain(&self.set_aside).any(|it| it.number == old.number);
+        let number = if is_taken { self.numbered + 1 } else { old.number };
+        self.numbered = self.numbered.max(number);
+        let (withdrawn, purged, index) = (BTreeSet::new(), BTreeSet::new(), self.all.len());
+        self.all.push(Withdrawal { number, withdrawn, purged, register: None, ..old.clone() });
         index
     }
 
@@ -334,14 +186,6 @@ impl Withdrawals {
             }
             self.all.iter_mut().for_each(|it| it.follows_old_spare &= it.own_link() != Some(link));
         }
-    }
-
-    /// Stores only these `links` in the record in `dir`, for a command that may end before it signs.
-    pub fn store_spares(dir: &Path, links: &[Link]) -> Result<()> {
-        let mut stored = Self::load(dir)?;
-        stored.keep_sparing(links);
-        stored.has_unsigned_spares = true;
-        if links.is_empty() { Ok(()) } else { stored.save(dir) }
     }
 
     /// Ends the sparing of what an earlier release has spared, and has then withdrawn as one of the `purged`.
@@ -400,6 +244,11 @@ impl Withdrawals {
         self.all.sort_by_key(|it| it.number);
     }
 
+    /// The purged chunks that an undo is bringing back. The steward's list must keep those.
+    pub fn returning(&self) -> BTreeSet<Address> {
+        self.all.iter().filter(|it| it.is_returning).flat_map(|it| &it.purged).copied().collect()
+    }
+
     pub fn lost(&self) -> BTreeSet<Address> {
         self.all.iter().filter(|it| it.is_lost()).flat_map(|it| &it.withdrawn).copied().collect()
     }
@@ -456,11 +305,6 @@ impl Withdrawals {
         }
         said
     }
-}
-
-fn is_served(theirs: &Notices, chunk: &Address) -> bool {
-    let lists = [theirs.withdrawn(), &theirs.root().purged];
-    lists.iter().all(|it| theirs.contains(it, &chunk.0) == Some(false))
 }
 
 fn undone_elsewhere<'a>(all: impl Iterator<Item = &'a Withdrawal>) -> Option<String> {

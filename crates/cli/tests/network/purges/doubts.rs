@@ -23,16 +23,19 @@ fn a_link_stays_spared_whichever_command_took_it_until_it_is_withdrawn_itself() 
     archive.shell.script("cp -aL steward backup")?;
     let said = archive.steward(&format!("withdraw --again --spare {a}"))?;
     assert!(said.contains("still hides it") && said.contains("--undo 1"), "{said}");
-    archive.shell.refuses("steward purge 1 --yes --dir backup", "not signed in this folder");
+    archive
+        .shell
+        .refuses("steward purge 1 --versions 1 --yes --dir backup", "not signed in this folder");
 
     let is_purged = |name| -> Result<bool> {
         Ok(archive.chunks(1, "purged")?.contains(&archive.address(&format!("{name}/scan"))?))
     };
-    archive.steward(&format!("purge 1 --stolen-since always --spare {b}"))?;
-    archive.steward("purge 1 --stolen-since always")?;
+    let all = archive.all_links(1)?;
+    archive.steward(&format!("purge 1 {all} --spare {b}"))?;
+    archive.steward(&format!("purge 1 {all}"))?;
     assert_eq!([is_purged("a")?, is_purged("b")?, is_purged("junk")?], [false, false, true]);
     archive.steward(&format!("withdraw {b}"))?;
-    archive.steward("purge 1 2 --stolen-since always")?;
+    archive.steward(&format!("purge 1 2 {all}"))?;
     assert_eq!([is_purged("a")?, is_purged("b")?], [false, true]);
     Ok(())
 }
@@ -174,6 +177,6 @@ fn a_link_that_was_spared_in_gathering_stays_spared_if_that_file_is_dropped() ->
         archive.steward(step)?;
     }
     assert_eq!(archive.chunks(1, "withdrawn")?, [archive.address("box/deed")?].into());
-    archive.shell.refuses("steward purge 1 --yes --dir backup", "not signed in this folder");
+    assert!(archive.steward("purge 1 --dir backup")?.contains(". 1 stay withdrawn"));
     Ok(())
 }

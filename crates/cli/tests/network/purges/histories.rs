@@ -1,7 +1,8 @@
 //! Random histories of saves and takedowns, against a model.
 //!
 //! Each record is a folder with a file of its own and some that others share. After every takedown, each record that is
-//! not withdrawn has all of its bytes, and each other one is refused. `SEED` picks another history. It fixes the
+//! not withdrawn has all of its bytes, and each other one is refused. In the end all that can be undone is, and only
+//! the records that were deleted for good may lack a byte. `SEED` picks another history. It fixes the
 //! steps, but not how far a killed command gets.
 
 use std::thread::sleep;
@@ -13,14 +14,16 @@ use sectionstore_protocol::Hash;
 
 use super::Archive;
 
-const STEPS: usize = 40;
+const STEPS: usize = 60;
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
     Served,
     /// Under this number.
     Withdrawn(u64),
-    Purged,
+    /// The same, and only the copy has it.
+    Purged(u64),
+    Gone(u64),
 }
 
 struct Record {
@@ -29,6 +32,8 @@ struct Record {
     /// Its folder on disk.
     folder: String,
     state: State,
+    /// The link of its file `inner`, if that was also saved by itself. No search can find that out.
+    inner: Option<String>,
 }
 
 struct History {
@@ -63,6 +68,11 @@ impl History {
                 self.archive.shell.script(&format!("cp {from}/{file} {folder}/{file}"))?;
             }
         }
+        let mut inner = None;
+        if self.draw(3) == 0 {
+            self.archive.scan(&format!("{folder}/inner"), 3000)?;
+            inner = Some(self.archive.save_unlisted(&format!("{folder}/inner"))?);
+        }
         let (archive, path) = (&self.archive, format!("letters/{folder}"));
         let what = match self.records.len() % 5 {
             0 => archive.shell.run(&format!("put {folder}"))?,
@@ -77,13 +87,13 @@ impl History {
                 archive.edit(&format!("put batch --into {path} --add")).map(|_| path)?
             }
         };
-        self.records.push(Record { what, folder, state: State::Served });
+        self.records.push(Record { what, folder, state: State::Served, inner });
         Ok(())
     }
 
     /// Runs a steward's command, now and then after a run of it that is killed.
     fn steward(&mut self, line: &str) -> Result<String> {
-        let (is_killed, after) = (self.draw(2) == 0, Duration::from_millis(self.draw(400) as u64));
+        let (is_killed, after) = (self.draw(2) == 0, Duration::from_millis(self.draw(600) as u64));
         if is_killed {
             self.archive.steward("withdraw --list")?;
             let _killed = self.archive.shell.spawn(&format!("steward {line} --yes"), "log");
@@ -95,7 +105,10 @@ impl History {
     fn step(&mut self) -> Result<()> {
         let served = self.pick(|it| it == State::Served);
         let withdrawn = self.pick(|it| matches!(it, State::Withdrawn(_)));
-        match (self.draw(10), served, withdrawn.map(|at| (at, self.records[at].state))) {
+        let purged = self.pick(|it| matches!(it, State::Purged(_)));
+        let draw = self.draw(14);
+        let taken_down = if draw < 10 { withdrawn } else { purged };
+        match (draw, served, taken_down.map(|at| (at, self.records[at].state))) {
             (0..3, Some(at), _) => {
                 let said = self.steward(&format!("withdraw {} --json", self.records[at].what))?;
                 let said: serde_json::Value = serde_json::from_str(&said)?;
@@ -103,26 +116,66 @@ impl History {
                 (self.records[at].state, self.is_backup_old) = (State::Withdrawn(number), true);
             }
             (3, _, Some((at, State::Withdrawn(number)))) => self.undo(at, number)?,
-            (4..6, _, Some((at, State::Withdrawn(number)))) => {
-                let flag = if at % 5 == 4 { "--with-earlier-states" } else { "" };
-                self.steward(&format!("purge {number} {flag}"))?;
-                let own = self.archive.address(&format!("{}/own", self.records[at].folder))?;
-                assert!(self.archive.await_deletion(number)?.contains(&own));
-                self.records[at].state = State::Purged;
+            (4..7, _, Some((at, State::Withdrawn(number)))) => {
+                let is_copied = self.records[at].inner.is_some() || self.draw(4) > 0;
+                self.purge(at, number, is_copied)?;
             }
-            (6, _, Some((_, State::Withdrawn(last)))) => {
+            (7, _, Some((_, State::Withdrawn(last)))) => {
                 for number in (1..=last).filter(|_| self.is_backup_old) {
-                    self.archive.steward(&format!("purge {number} --dir backup")).unwrap_err();
-                    self.archive
-                        .steward(&format!("withdraw --undo {number} --dir backup"))
-                        .unwrap_err();
+                    for line in ["purge", "withdraw --undo", "purge --copy steward.purged --undo"] {
+                        self.archive.steward(&format!("{line} {number} --dir backup")).unwrap_err();
+                    }
                 }
                 self.archive.shell.script("rm -r backup; cp -aL steward backup")?;
                 self.is_backup_old = false;
             }
+            (10..12, _, Some((at, State::Purged(number)))) => self.unpurge(at, number)?,
+            (12.., _, Some((at, State::Purged(number)))) => self.forget(at, number)?,
             _ => return self.save(),
         }
         self.check()
+    }
+
+    fn purge(&mut self, at: usize, number: u64, is_copied: bool) -> Result<()> {
+        let versions = if at % 5 == 4 { "--versions 1.." } else { "" };
+        let copy = if is_copied { "" } else { "--no-copy" };
+        self.steward(&format!("purge {number} {versions} {copy}"))?;
+        let own = self.archive.address(&format!("{}/own", self.records[at].folder))?;
+        assert!(self.archive.await_deletion(number)?.contains(&own));
+        self.records[at].state =
+            if is_copied { State::Purged(number) } else { State::Gone(number) };
+        Ok(())
+    }
+
+    fn unpurge(&mut self, at: usize, number: u64) -> Result<()> {
+        self.steward(&format!("purge --undo {number}"))?;
+        (self.records[at].state, self.is_backup_old) = (State::Withdrawn(number), true);
+        Ok(())
+    }
+
+    /// Now and then from the backup, however old. By then the steward has heard of the inner record.
+    fn forget(&mut self, at: usize, number: u64) -> Result<()> {
+        let dir = ["steward", "backup"][self.draw(2)];
+        let line = format!("purge --forget {number} --copy steward.purged --dir {dir}");
+        if let Some(inner) = self.records[at].inner.clone()
+            && let chunk = self.archive.address(&format!("{}/inner", self.records[at].folder))?
+            && self.archive.chunks(number, "purged")?.contains(&chunk)
+        {
+            let said = self.archive.steward(&format!("{line} --spare {inner}")).unwrap_err();
+            assert!(said.to_string().contains("other records need 1 chunk"), "{said}");
+            self.unpurge(at, number)?;
+            self.steward(&format!("withdraw --again --spare {inner}"))?;
+            self.purge(at, number, true)?;
+        }
+        match self.steward(&line) {
+            // The killed run has finished it.
+            Err(cause) if cause.to_string().contains("has no copy") => {}
+            forgotten => drop(forgotten?),
+        }
+        let own = self.archive.address(&format!("{}/own", self.records[at].folder))?;
+        assert!(!self.archive.shell.path("steward.purged/chunks").join(own).exists());
+        self.records[at].state = State::Gone(number);
+        Ok(())
     }
 
     fn undo(&mut self, at: usize, number: u64) -> Result<()> {
@@ -137,7 +190,7 @@ impl History {
 
     fn check(&self) -> Result<()> {
         let shell = &self.archive.shell;
-        self.records.iter().try_for_each(|Record { what, folder, state }| match state {
+        self.records.iter().try_for_each(|Record { what, folder, state, .. }| match state {
             State::Served => {
                 let get =
                     format!("rm -rf got; sectionstore get {what} -o got; diff -r got {folder}");
@@ -161,11 +214,23 @@ fn no_history_of_takedowns_costs_another_record_a_byte_or_lifts_a_withdrawal() -
     for step in 0..STEPS {
         history.step().with_context(|| format!("step {step}"))?;
     }
-    assert!(history.pick(|it| it == State::Purged).is_some(), "this seed purges nothing");
+    assert!(history.pick(|it| matches!(it, State::Gone(_))).is_some(), "this seed deletes nothing");
     for at in 0..history.records.len() {
-        if let State::Withdrawn(number) = history.records[at].state {
-            history.undo(at, number)?;
+        if let State::Purged(number) = history.records[at].state {
+            history.unpurge(at, number)?;
         }
+    }
+    for at in 0..history.records.len() {
+        if let state @ (State::Withdrawn(number) | State::Gone(number)) = history.records[at].state
+        {
+            history.undo(at, number)?;
+            if state == State::Gone(number) {
+                history.records[at].state = state;
+            }
+        }
+    }
+    for Record { folder, inner, .. } in &history.records {
+        inner.iter().try_for_each(|link| history.archive.has(link, &format!("{folder}/inner")))?;
     }
     history.check()
 }

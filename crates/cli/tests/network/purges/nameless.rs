@@ -18,10 +18,14 @@ impl Archive {
 
     /// Saves as the library does, and as 0.3.0 did: nothing lists the link.
     pub(super) fn save_unlisted(&self, path: &str) -> Result<String> {
+        self.save_unlisted_as(&self.network.dev()?.grant, path)
+    }
+
+    pub(super) fn save_unlisted_as(&self, grant: &str, path: &str) -> Result<String> {
         let dev = self.network.dev()?;
         tokio::runtime::Runtime::new()?.block_on(async {
             let client = Client::connect(&dev.ticket.parse()?, None).await?;
-            let publisher = client.publisher(dev.grant.parse::<Grant>()?)?.draft();
+            let publisher = client.publisher(grant.parse::<Grant>()?)?.draft();
             let link = publisher.put(&self.shell.path(path), |_| {}).await?;
             client.close().await;
             Ok(link.to_string())
@@ -69,7 +73,7 @@ fn a_purge_spares_a_record_that_was_saved_after_the_withdrawal() -> Result<()> {
     let said = archive.steward("purge 1")?;
     let way_back =
         format!("{b}/bagit.txt\". Readers get those only after `steward withdraw --undo 1`");
-    assert!(said.contains(&way_back) && !said.contains("lost for good"), "{said}");
+    assert!(said.contains(&way_back) && !said.contains("no publisher has listed"), "{said}");
     assert_eq!(archive.purge(1, "")?.len(), 8);
     archive.has_bag(&b, "b")
 }
@@ -116,6 +120,8 @@ fn a_purge_keeps_what_another_grant_had_saved_first() -> Result<()> {
     archive.has(&letter, "box/letter")?;
 
     archive.steward(&format!("withdraw {}", archive.shell.run("put box/letter")?))?;
+    assert!(archive.steward("purge 3")?.contains("other withdrawals (2) have too"));
+    archive.steward("purge --forget 2")?;
     assert_eq!(archive.purge(3, "")?.len(), 2, "by its own link");
     archive.shell.script("mkdir junk; cp one junk")?;
     archive

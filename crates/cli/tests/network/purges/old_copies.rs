@@ -1,21 +1,45 @@
-//! No copy of the steward's folder passes for the newest if it lacks a withdrawal, an undo or a spared link.
+//! No copy of the steward's folder passes for the newest if it lacks a withdrawal or an undo, and each spares what
+//! another has been told to.
 
 use anyhow::Result;
-use sectionstore_protocol::notice::StewardKey;
-use sectionstore_protocol::{Address, Network, Notices, Ticket, codec};
+use sectionstore_protocol::{Address, Notices, Ticket, codec};
 
 use super::Archive;
 
-#[test]
-fn a_backup_cannot_purge_what_a_later_purge_has_spared() -> Result<()> {
+/// With `box` withdrawn, an unlisted record that lies inside it, and a `backup` that is never told of that record.
+fn with_a_record_that_only_its_link_shows() -> Result<(Archive, String)> {
     let archive = Archive::new(&["one", "two", "three"])?;
-    let shell = &archive.shell;
     archive.scan("box/deed", 3000)?;
     let deed = archive.save_unlisted("box/deed")?;
-    archive.steward(&format!("withdraw {}", shell.run("put box")?))?;
+    archive.steward(&format!("withdraw {}", archive.shell.run("put box")?))?;
     archive.steward("withdraw --list")?;
-    shell.script("for copy in backup offline rekeyed; do cp -aL steward $copy; done")?;
+    archive.shell.script("cp -aL steward backup")?;
+    Ok((archive, deed))
+}
+
+impl Archive {
+    /// Purges in the backup with no copy, and has it give the deed back.
+    fn backup_spares(&self, deed: &str) -> Result<()> {
+        let said = self.steward("purge 1 --no-copy --dir backup")?;
+        assert!(said.contains(". 1 stay withdrawn") && said.contains(deed), "{said}");
+        self.steward("withdraw --undo 1 --dir backup")?;
+        self.has(deed, "box/deed")
+    }
+}
+
+#[test]
+fn a_backup_cannot_purge_what_a_later_purge_has_spared() -> Result<()> {
+    let (archive, deed) = with_a_record_that_only_its_link_shows()?;
     archive.steward(&format!("purge 1 --spare {deed}"))?;
+    archive.backup_spares(&deed)
+}
+
+#[test]
+fn a_backup_that_overrules_purges_only_once_it_has_the_later_withdrawals() -> Result<()> {
+    let (archive, deed) = with_a_record_that_only_its_link_shows()?;
+    let shell = &archive.shell;
+    shell.script("cp -aL steward offline")?;
+    archive.steward(&format!("withdraw --again --spare {deed}"))?;
     shell.refuses("steward purge 1 --yes --dir backup", "not signed in this folder");
 
     // This gives its notice the highest number.
@@ -24,34 +48,8 @@ fn a_backup_cannot_purge_what_a_later_purge_has_spared() -> Result<()> {
          for name in one two three; do sectionstore steward revoke $name.grant --yes --dir offline; done",
     )?;
     shell.refuses("steward announce offline/notice", "a later withdrawal, undo or --spare");
-    for (line, dir) in [("revoke one.grant", "backup"), ("replace-key steward", "rekeyed")] {
-        archive.steward(&format!("{line} --overrule --dir {dir}"))?;
-        shell.refuses(&format!("steward purge 1 --yes --dir {dir}"), "lacks a later withdrawal");
-    }
-
-    // A further withdrawal does not bring the spared links back. Only the steward can.
-    archive.steward(&format!(
-        "withdraw {} --dir rekeyed",
-        shell.script("echo junk | sectionstore put -")?
-    ))?;
-    shell.refuses("steward purge 2 --yes --dir rekeyed", "with each --spare");
-    archive.steward(&format!("withdraw --again --spare {deed} --dir rekeyed"))?;
-    archive.steward("purge 2 --dir rekeyed").map(drop)
-}
-
-#[test]
-fn a_backup_that_overrules_an_earlier_releases_notice_purges_nothing() -> Result<()> {
-    let archive = Archive::new(&["other"])?;
-    let Archive { network, shell } = &archive;
-    archive.steward(&format!("withdraw {}", shell.script("echo deed | sectionstore put -")?))?;
-    let id = Network::new(network.dev()?.ticket.parse::<Ticket>()?.genesis)?;
-    let key: StewardKey = codec::from_word("stewardkey", &shell.script("cat steward/key")?)?;
-    let mut notices: Notices = codec::from_word("notice", &shell.script("cat steward/notice")?)?;
-    notices.amend_steward(&id, &key.secret, |notice| notice.revision = 0)?;
-    shell.write("notice", codec::to_word("notice", &notices));
-    shell.run("steward announce notice --lift")?;
-    archive.steward("revoke other.grant --overrule")?;
-    shell.refuses("steward purge 1 --yes", "lacks a later withdrawal");
+    archive.steward("revoke one.grant --overrule --dir backup")?;
+    shell.refuses("steward purge 1 --yes --dir backup", "lacks a later withdrawal");
     Ok(())
 }
 
@@ -74,142 +72,33 @@ fn a_backup_that_has_overruled_by_another_command_ends_no_later_withdrawal() -> 
 }
 
 #[test]
-fn a_backup_that_lifts_purges_nothing_until_it_is_told_what_to_spare() -> Result<()> {
-    for action in ["revoke other.grant", "replace-key steward"] {
-        let archive = Archive::new(&["other"])?;
-        let put = |text: &str| archive.shell.script(&format!("echo {text} | sectionstore put -"));
-        archive.steward(&format!("withdraw {}", put("junk")?))?;
-        archive.shell.script("cp -aL steward backup")?;
-        let again = format!("withdraw --again --spare {}", put("deed")?);
-        archive.steward(&again)?;
-        archive.steward(&format!("{action} --lift --dir backup"))?;
-        archive.shell.refuses("steward purge 1 --yes --dir backup", "with each --spare");
-        archive.steward(&format!("{again} --dir backup"))?;
-        archive.steward("purge 1 --dir backup")?;
+fn a_backup_that_lifts_a_later_notice_still_spares_what_that_has_spared() -> Result<()> {
+    for lift in [
+        "sectionstore steward revoke one.grant --lift --yes --dir backup",
+        "sectionstore steward replace-key steward --lift --yes --dir backup",
+        "for it in one two; do env -u SECTIONSTORE_TICKET sectionstore steward revoke $it.grant --yes --dir backup; done
+         cp backup/notice .; sectionstore steward announce notice --lift",
+    ] {
+        let (archive, deed) = with_a_record_that_only_its_link_shows()?;
+        archive.steward(&format!("withdraw --again --spare {deed}"))?;
+        archive.shell.script(lift)?;
+        archive.backup_spares(&deed)?;
     }
     Ok(())
 }
 
-/// An archive with one withdrawal, whose folder has then signed and delivered a notice as 0.4.0 does.
-fn signed_by_an_earlier_release() -> Result<Archive> {
-    let archive = Archive::new(&["other"])?;
-    let Archive { network, shell } = &archive;
-    archive.steward(&format!("withdraw {}", shell.script("echo junk | sectionstore put -")?))?;
-    let id = Network::new(network.dev()?.ticket.parse::<Ticket>()?.genesis)?;
-    let key: StewardKey = codec::from_word("stewardkey", &shell.script("cat steward/key")?)?;
-    let mut notices: Notices = codec::from_word("notice", &shell.script("cat steward/notice")?)?;
-    notices.amend_steward(&id, &key.secret, |notice| notice.revision = 0)?;
-    shell.write("notice", codec::to_word("notice", &notices));
-    shell.script("sectionstore steward announce notice --lift; cp notice steward/")?;
-    Ok(archive)
-}
-
+/// 0.4.0 and 0.5.0 have kept such links only in the folder.
 #[test]
-fn a_folder_in_which_an_earlier_release_has_signed_may_be_a_backup() -> Result<()> {
-    let archive = signed_by_an_earlier_release()?;
-    archive.shell.refuses("steward purge 1 --yes", "with each --spare");
-    archive.steward("withdraw --again")?;
-    assert_eq!(archive.purge(1, "")?.len(), 1);
-    Ok(())
-}
-
-#[test]
-fn a_folder_in_which_an_earlier_release_has_purged_asks_for_that_purges_spares() -> Result<()> {
-    let archive = Archive::new(&[])?;
-    archive.scan("box/deed", 3000)?;
-    archive.scan("box/letter", 3000)?;
-    archive.steward(&format!("withdraw {}", archive.shell.run("put box")?))?;
-    let deed = archive.save_unlisted("box/deed")?;
-    archive.steward(&format!("purge 1 --spare {deed}"))?;
-    // Such a release has noted neither of these.
-    archive.shell.script(
-        r#"sed -i 's/asked_after/unknown/; s/"spare"/"forgotten"/' steward/withdrawals.json"#,
-    )?;
-    archive.shell.refuses("steward purge 1 --yes", "with each --spare");
-    archive.steward(&format!("withdraw --again --spare {deed}"))?;
-    archive.purge(1, "")?;
-    archive.has(&deed, "box/deed")
-}
-
-/// Leaves the record of withdrawals as 0.4.0 has it.
-const UNCOUNT: &str = r#"sed -i 's/"revision":1,//' steward/withdrawals.json"#;
-
-#[test]
-fn so_may_a_folder_of_an_earlier_release_that_signs_offline() -> Result<()> {
-    let Archive { shell, network: _network } = signed_by_an_earlier_release()?;
-    shell.script(UNCOUNT)?;
-    shell.script(
-        "env -u SECTIONSTORE_TICKET sectionstore steward revoke other.grant --yes
-         cp steward/notice .; sectionstore steward announce notice",
-    )?;
-    shell.refuses("steward purge 1 --yes", "with each --spare");
-    Ok(())
-}
-
-#[test]
-fn a_backup_whose_notice_is_lifted_into_place_on_another_machine_purges_nothing() {
-    let archive = Archive::new(&["one", "two"]).unwrap();
-    let script = "sectionstore steward withdraw $(echo junk | sectionstore put -) --yes
-        cp -aL steward backup
-        sectionstore steward withdraw --again --spare $(echo deed | sectionstore put -) --yes
-        for it in one two; do
-            env -u SECTIONSTORE_TICKET sectionstore steward revoke $it.grant --yes --dir backup
-        done
-        cp backup/notice .; sectionstore steward announce notice --lift";
-    archive.shell.script(script).unwrap();
-    assert!(archive.steward("purge 1 --dir backup").is_err(), "the backup passes for the newest");
-    archive.steward("withdraw --again --dir backup").unwrap();
-    archive.steward("purge 1 --dir backup").unwrap();
-}
-
-/// A backup with one withdrawal, from after its offline notice was lifted over a `--spare`.
-fn lifted_before_its_first_takedown() -> Archive {
-    let archive = Archive::new(&["one", "two"]).unwrap();
-    let script = "cp -aL steward backup
-        sectionstore steward withdraw --again --spare $(echo deed | sectionstore put -) --yes
-        for it in one two; do
-            env -u SECTIONSTORE_TICKET sectionstore steward revoke $it.grant --yes --dir backup
-        done
-        cp backup/notice .; sectionstore steward announce notice --lift
-        sectionstore steward withdraw $(echo junk | sectionstore put -) --yes --dir backup";
-    archive.shell.script(script).unwrap();
-    archive
-}
-
-#[test]
-fn nor_does_one_that_had_no_takedown_when_it_signed_that_notice() {
-    let archive = lifted_before_its_first_takedown();
-    archive.shell.refuses("steward purge 1 --yes --dir backup", "has signed offline");
-    archive.steward("withdraw --again --dir backup").unwrap();
-    archive.steward("purge 1 --dir backup").unwrap();
-}
-
-#[test]
-fn nor_does_one_that_has_since_announced_a_notice_itself() -> Result<()> {
-    let archive = lifted_before_its_first_takedown();
-    archive.shell.run("steward announce backup/notice")?;
-    archive.shell.refuses("steward purge 1 --yes --dir backup", "has signed offline");
-    archive.shell.script(
-        "sectionstore steward grant --dir backup > three.grant
-         env -u SECTIONSTORE_TICKET sectionstore steward revoke three.grant --yes --dir backup
-         sectionstore steward announce backup/notice",
-    )?;
-    archive.shell.refuses("steward purge 1 --yes --dir backup", "has signed offline");
-    Ok(())
-}
-
-/// Open: journal/bugs/old-copy-purges-what-a-purge-spared.md. 0.4.0 counts no revisions, so a backup whose notice it has
-/// put in place is exactly the folder that would be the newest, had no other copy spared anything.
-#[test]
-#[should_panic(expected = "the backup passes for the newest")]
-fn a_backup_in_which_only_an_earlier_release_has_signed_purges_nothing() {
-    let archive = signed_by_an_earlier_release().unwrap();
-    let path = archive.shell.path("steward/withdrawals.json");
-    let mut file: serde_json::Value =
-        serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
-    file["revision"] = 0.into();
-    std::fs::write(&path, file.to_string()).unwrap();
-    assert!(archive.steward("purge 1").is_err(), "the backup passes for the newest");
+fn a_link_that_an_earlier_release_has_spared_is_known_to_a_backup_after_the_next_takedown()
+-> Result<()> {
+    let (archive, deed) = with_a_record_that_only_its_link_shows()?;
+    let link = serde_json::to_string(&deed.parse::<super::Link>()?)?;
+    let file = archive.shell.script("cat steward/withdrawals.json")?;
+    let old = file.replace(r#""spare":[],"bookmarked":[]"#, &format!(r#""spare":[{link}]"#));
+    assert_ne!(old, file);
+    archive.shell.write("steward/withdrawals.json", old);
+    archive.steward("purge 1")?;
+    archive.backup_spares(&deed)
 }
 
 #[test]
@@ -418,7 +307,6 @@ fn a_backup_tells_that_its_withdrawal_has_been_purged_since() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "has signed offline")]
 fn the_only_folder_purges_after_it_has_delivered_its_own_offline_revocation() {
     let archive = Archive::new(&["one"]).unwrap();
     let script = "env -u SECTIONSTORE_TICKET sectionstore steward revoke one.grant --yes

@@ -14,7 +14,7 @@ fn with_a_purged_file() -> Result<(Network, Link, Grant)> {
     let link = shell.script("echo libel > libel; sectionstore put libel")?;
     shell.run("put libel --into sample/libel --no-wait")?;
     archive.steward(&format!("withdraw {link}"))?;
-    archive.steward("purge 1")?;
+    archive.steward("purge 1 --versions sample@1..")?;
     let grant = shell.run("steward grant --name own")?.parse()?;
     Ok((archive.network, link.parse()?, grant))
 }

@@ -12,9 +12,9 @@ fn earlier_states_are_purged_after_a_plain_purge() -> Result<()> {
         archive.edit("put box --into letters/box")?;
     }
     archive.steward("withdraw letters/box")?;
-    assert!(archive.steward("purge 1")?.contains("--with-earlier-states"));
+    assert!(archive.steward("purge 1")?.contains("--versions letters@A..B"));
     archive.await_deletion(1)?;
-    assert!(archive.purge(1, "--with-earlier-states")?.contains(&archive.address("box/in/first")?));
+    assert!(archive.purge(1, "--versions 1..2")?.contains(&archive.address("box/in/first")?));
     Ok(())
 }
 
@@ -26,11 +26,9 @@ fn a_thiefs_file_is_purged_once_no_other_withdrawal_has_it() -> Result<()> {
     archive.network.await_repair("every copy", || archive.shell.run("audit"))?;
     archive.steward("withdraw --written-by stolen.grant")?;
     archive.steward(&format!("withdraw {junk}/scan"))?;
-    archive.steward("purge 1 --stolen-since 2001-01-01")?;
+    archive.steward(&format!("purge 1 {}", archive.all_links(1)?))?;
     assert_eq!(archive.await_deletion(1)?.len(), 1);
     archive.steward("withdraw --undo 2")?;
-    assert!(
-        archive.purge(1, "--stolen-since 2001-01-01")?.contains(&archive.address("junk/scan")?)
-    );
+    assert!(archive.purge(1, archive.all_links(1)?)?.contains(&archive.address("junk/scan")?));
     Ok(())
 }

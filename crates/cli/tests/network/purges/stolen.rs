@@ -1,139 +1,123 @@
-//! A purge of all that a grant has written deletes only what the steward has called the thief's.
+//! A purge takes only the versions and links that the steward has named.
 
-use std::thread::sleep;
-use std::time::Duration;
-
-use anyhow::{Context, Result};
-use sectionstore_client::{ChunkSource, Client, Grant, Link};
-use sectionstore_lab::Network;
-use sectionstore_protocol::codec;
+use anyhow::Result;
 
 use super::Archive;
 
+impl Archive {
+    /// Whether any of the withdrawals up to `last` has had each of the `files` purged.
+    fn are_purged<const N: usize>(&self, last: u64, files: [&str; N]) -> [bool; N] {
+        let purged = Vec::from_iter((1..=last).flat_map(|it| self.chunks(it, "purged").unwrap()));
+        files.map(|it| purged.contains(&self.address(it).unwrap()))
+    }
+}
+
 #[test]
-fn a_stolen_grants_records_are_purged_only_from_the_time_that_the_steward_gives() -> Result<()> {
+fn of_a_stolen_grants_records_only_the_named_are_purged_whenever_they_were_listed() -> Result<()> {
     let archive = Archive::new(&["stolen"])?;
-    let files = ["honest/scan", "unlisted", "junk/scan"];
+    let files = ["honest/scan", "late/scan", "junk/scan", "bookmarked", "hidden/scan"];
     files.iter().try_for_each(|file| archive.scan(file, 3000))?;
     let put = |line: &str| archive.shell.run(&format!("put {line} --grant stolen.grant"));
-    put("honest --listing-patience 360")?;
-    // The next `put` lists this one.
-    archive.scan("late/scan", 3000)?;
-    put("late --listing-patience 0")?;
-    // A listing's time is in whole seconds.
-    sleep(Duration::from_secs(1));
-    let theft = jiff::Timestamp::now();
-    put("junk --listing-patience 360")?;
-    put("unlisted --listing-patience 0")?;
+    let honest = put("honest --listing-patience 360")?;
+    // The thief's `put` lists this one.
+    let late = put("late --listing-patience 0")?;
+    archive.shell.script("cp honest/scan junk/copy")?;
+    let junk = put("junk --listing-patience 360")?;
+    put("bookmarked --listing-patience 0")?;
+    let hidden = archive.save_unlisted_as(&archive.shell.script("cat stolen.grant")?, "hidden")?;
     archive.network.await_repair("every copy", || archive.shell.run("audit"))?;
     archive.steward("revoke stolen.grant")?;
     archive.steward("withdraw --written-by stolen.grant")?;
-    for (flags, expected) in [
-        (String::new(), [false; 3]),
-        ("--stolen-since 2999-01-01".into(), [false; 3]),
-        (format!("--stolen-since {theft}"), [false, false, true]),
-        ("--stolen-since always".into(), [true; 3]),
+    archive
+        .shell
+        .refuses("steward purge 1 --yes", "name what should go with --versions or --links");
+    for (text, error) in
+        [("# none", "has no link"), ("\nletters/box", "line 2 of links is no link")]
+    {
+        archive.shell.write("links", text);
+        archive.shell.refuses("steward purge 1 --links links --yes", error);
+    }
+
+    let shown = archive.shell.run("steward withdraw --list 1")?;
+    let line = |link: &str| shown.lines().find(|line| line.starts_with(link)).unwrap();
+    assert!(
+        line(&late).contains("listed at 20") && line(&hidden).ends_with("not listed"),
+        "{shown}"
+    );
+    // As Notepad saves it.
+    archive.shell.write("links", format!("\u{feff}{}\r\n", line(&junk)));
+    assert!(
+        archive.steward("purge 1 --links links")?.contains("none of the named versions and links")
+    );
+    assert_eq!(archive.are_purged(1, files), [false, false, true, false, false]);
+    let rest = shown.lines().filter(|line| !line.starts_with(&honest) && !line.starts_with(&late));
+    archive.shell.write("links", Vec::from_iter(rest).join("\n"));
+    archive.steward("purge 1 --links links")?;
+    assert_eq!(archive.are_purged(1, files), [false, false, true, true, true]);
+    archive.steward("purge --forget 1")?;
+    archive.steward("withdraw --undo 1")?;
+    archive.has(&format!("{honest}/scan"), "honest/scan")?;
+    archive.has(&format!("{late}/scan"), "late/scan")
+}
+
+#[test]
+fn a_folder_to_which_a_thief_has_added_keeps_the_files_of_each_version_that_is_not_named()
+-> Result<()> {
+    let archive = Archive::new(&["letters"])?;
+    let files = ["box/deed", "box/junk", "box/more"];
+    for file in files {
+        archive.scan(file, 3000)?;
+        archive.edit("put box --into letters/box")?;
+    }
+    archive.steward("withdraw letters/box")?;
+    assert!(archive.shell.run("steward withdraw --list 1")?.contains("# --versions letters@1..3 "));
+    archive
+        .shell
+        .refuses("steward purge 1 --versions maps@1 --yes", "none of these withdrawals is of maps");
+    for (flag, expected) in [
+        ("", [false, false, true]),
+        ("--versions 2..3", [false, true, true]),
+        ("--versions letters@1..", [true; 3]),
     ] {
-        let said = archive.steward(&format!("purge 1 {flags}"))?;
-        assert_eq!(said.contains("before it was stolen"), expected != [true; 3], "{said}");
-        let purged = archive.chunks(1, "purged")?;
-        assert_eq!(purged.contains(&archive.address("late/scan")?), expected[0], "{flags}");
-        assert_eq!(
-            files.map(|it| purged.contains(&archive.address(it).unwrap())),
-            expected,
-            "{flags}"
-        );
+        archive.steward(&format!("purge 1 {flag}"))?;
+        assert_eq!(archive.are_purged(1, files), expected, "{flag}");
+    }
+    archive.steward("purge --forget 1").map(drop)
+}
+
+#[test]
+fn an_earlier_version_keeps_what_is_unchanged_if_a_range_or_a_number_leaves_it_out() -> Result<()> {
+    for (at, flag) in [("", "--versions 2"), ("@2", "")] {
+        let archive = Archive::new(&["letters"])?;
+        let files = ["all/box/deed", "all/other/deed", "all/file", "all/box/junk"];
+        files[..3].iter().try_for_each(|file| archive.scan(file, 3000))?;
+        archive.edit("put all --into letters")?;
+        archive.scan(files[3], 3000)?;
+        archive.edit("put all --into letters")?;
+        archive.steward(&format!("withdraw letters{at}/box letters{at}/other letters{at}/file"))?;
+        archive.steward(&format!("purge 1 2 3 {flag}"))?;
+        assert_eq!(archive.are_purged(3, files), [false, false, false, true]);
     }
     Ok(())
 }
 
+/// A thief can list any link as his own.
 #[test]
-fn a_purge_with_earlier_states_spares_the_honest_files_of_a_folder_to_which_a_thief_has_added()
--> Result<()> {
+fn a_link_is_purged_from_no_version_and_no_other_record_until_those_are_named() -> Result<()> {
     let archive = Archive::new(&["letters"])?;
-    let files = ["box/deed", "box/junk", "box/more"];
-    let add =
-        |file| archive.scan(file, 3000).and_then(|()| archive.edit("put box --into letters/box"));
-    add(files[0])?;
-    // A version's time counts in whole seconds.
-    sleep(Duration::from_secs(1));
-    let theft = jiff::Timestamp::now();
-    files[1..].iter().try_for_each(|file| add(file).map(drop))?;
-    archive.steward("revoke letters.grant")?;
-    archive.steward("withdraw letters/box")?;
-    let purged = || {
-        let purged = archive.chunks(1, "purged").unwrap();
-        files.map(|it| purged.contains(&archive.address(it).unwrap()))
-    };
-    let undated = archive.steward("purge 1 --with-earlier-states");
-    assert_eq!(purged(), [false; 3], "the honest version loses its file");
-    assert!(undated.unwrap_err().to_string().contains("letters@3 is revoked"));
-    archive.steward(&format!("purge 1 --with-earlier-states --stolen-since {theft}"))?;
-    assert_eq!(purged(), [false, true, true]);
-    archive.steward("purge 1 --with-earlier-states --stolen-since always")?;
-    assert_eq!(purged(), [true; 3]);
-    Ok(())
-}
-
-#[test]
-fn a_dated_purge_leaves_an_earlier_version_what_the_thief_has_not_changed() -> Result<()> {
-    let archive = Archive::new(&["letters"])?;
-    let files = ["all/box/deed", "all/other/deed", "all/file", "all/box/junk"];
-    files[..3].iter().try_for_each(|file| archive.scan(file, 3000))?;
-    archive.edit("put all --into letters")?;
-    // A version's time counts in whole seconds.
-    sleep(Duration::from_secs(1));
-    let theft = jiff::Timestamp::now();
-    archive.scan(files[3], 3000)?;
-    archive.edit("put all --into letters")?;
-    archive.steward("withdraw letters/box letters/other letters/file")?;
-    archive.steward(&format!("purge 1 2 3 --with-earlier-states --stolen-since {theft}"))?;
-    let purged = Vec::from_iter((1..=3).flat_map(|it| archive.chunks(it, "purged").unwrap()));
-    let is_purged = files.map(|it| purged.contains(&archive.address(it).unwrap()));
-    assert_eq!(is_purged, [false, false, false, true]);
-    Ok(())
-}
-
-/// Makes `link` the next version of the `grant`'s name, by a clock that is slow.
-fn publish_in_1970(network: &Network, grant: &str, link: &Link) -> Result<()> {
-    let (ticket, grant): (_, Grant) = (network.dev()?.ticket.parse()?, grant.parse()?);
-    tokio::runtime::Runtime::new()?.block_on(async {
-        let client = Client::connect(&ticket, None).await?;
-        let newest = client.newest(grant.name().context("no name")?).await?;
-        let record = client.read(newest.context("no version")?.address(), None, 0).await?;
-        let (previous, link) = (codec::decode(&record)?, codec::encode(link).into());
-        let next = grant.version(client.network(), Some(&previous), link, 0).context("no name")?;
-        client.publisher(grant)?.draft().put_stream(&next.version.encode()[..]).await?;
-        client.decide(next).await?;
-        Ok(())
-    })
-}
-
-#[test]
-fn a_dated_purge_reaches_past_a_later_version_with_a_slow_clock_and_leaves_that_whole() -> Result<()>
-{
-    let archive = Archive::new(&["letters"])?;
-    let files = ["all/box/deed", "all/box/junk", "all/box/more", "all/kept/scan"];
-    let add = |file| archive.scan(file, 3000).and_then(|()| archive.edit("put all --into letters"));
-    let backdate = |link: &str| {
-        let grant = archive.shell.script("cat letters.grant")?;
-        publish_in_1970(&archive.network, &grant, &link.parse()?)
-    };
-    let honest = add(files[0])?;
-    // A version's time counts in whole seconds.
-    sleep(Duration::from_secs(1));
-    let theft = jiff::Timestamp::now();
-    files[1..].iter().try_for_each(|file| add(file).map(drop))?;
-    archive.shell.script("cp -r all later; rm later/box/{junk,more}")?;
-    backdate(&honest)?;
-    let later = archive.edit("put later --into letters")?;
-    backdate(&later)?;
-    archive.edit("restore letters@1")?;
-    archive.steward("withdraw letters@4/box letters@4/kept")?;
-    let said =
-        archive.steward(&format!("purge 1 2 --with-earlier-states --stolen-since {theft}"))?;
-    let purged = Vec::from_iter((1..=2).flat_map(|it| archive.chunks(it, "purged").unwrap()));
-    let is_purged = files.map(|it| purged.contains(&archive.address(it).unwrap()));
-    assert_eq!(is_purged, [false, true, true, false], "{said}");
+    archive.scan("box/deed", 3000)?;
+    archive.shell.script("mkdir other; cp box/deed other/copy")?;
+    archive.add("letters", "box")?;
+    let other = archive.shell.run("put other")?;
+    archive.steward(&format!("withdraw {}", archive.shell.run("put box/deed")?))?;
+    archive.shell.write("links", &other);
+    for (flags, advice) in
+        [("--links links", "--versions letters@A..B"), ("--versions letters@1", &other)]
+    {
+        let said = archive.steward(&format!("purge 1 {flags}"))?;
+        assert!(said.contains("deletes 0 chunks") && said.contains(advice), "{said}");
+    }
+    archive.shell.refuses("steward purge 1 --versions 1 --yes", "--versions NAME@1");
+    assert_eq!(archive.purge(1, "--links links --versions letters@1")?.len(), 1);
     Ok(())
 }

@@ -15,24 +15,50 @@ async fn a_bookmark_outlasts_all_that_another_saver_of_the_same_file_has_written
     store.memory.publisher().bookmark(&deed).await.unwrap();
     let stolen = TakedownLine::of_chunks(store.stored().into_iter().collect());
     store.memory.publisher().bookmark(&deed).await.unwrap();
-    assert!(!store.covered(stolen, &purging(false)).await.contains(&deed.top()[0]));
+    assert!(!store.covered(stolen, &purging()).await.contains(&deed.top()[0]));
 }
 
 #[tokio::test]
-async fn a_purge_with_earlier_states_spares_what_those_have_at_other_paths_in_the_folder() {
+async fn a_link_is_purged_only_from_the_records_and_versions_that_are_named() {
     let mut store = Store::new();
-    let (renamed, same) = (store.file(10).await, store.file(11).await);
-    let mut newest = None;
-    for name in ["cited", "copy"] {
-        let folder = store.folder(&[("in", &store.folder(&[(name, &renamed), ("same", &same)]))]);
-        let top = store.folder(&[("box", &folder)]);
-        newest = Some(store.decide(store.memory.save_version("maps", newest.as_ref(), &top)));
+    let file = store.file(10).await;
+    let [record, top] = ["a", "b"].map(|name| store.folder(&[(name, &file)]));
+    let name = store.decide(store.memory.save_version("maps", None, &top)).name().clone();
+    let all = [
+        Place::Record(file.clone(), String::new()),
+        Place::Record(record, String::new()),
+        Place::Versions(name, 1..=1, String::new()),
+    ];
+    for named in [&all[..1], &all[..2], &[all[0].clone(), all[2].clone()], &all] {
+        let sparing = Sparing { named: Some(named.into()), ..purging() };
+        assert_eq!(store.covered(whole(&file), &sparing).await.len(), usize::from(named == all));
     }
-    for path in ["box", ""] {
-        let line = named(&store, newest.as_ref().unwrap(), path).await;
-        let purged = store.covered(line, &purging(true)).await;
-        assert_eq!([&renamed, &same].map(|it| purged.contains(&it.top()[0])), [false, true]);
-    }
+}
+
+#[tokio::test]
+async fn the_records_among_some_chunks_are_those_that_no_other_names() {
+    let mut store = Store::new();
+    let (small, large, inner) =
+        (store.file(10).await, store.file(9000).await, store.file(9001).await);
+    let folder = store.folder(&[("in", &store.folder(&[("inner", &inner)]))]);
+    let found = store.memory.reader().records_among(&store.stored()).await;
+    assert_eq!(set(&found), set(&[small, large, folder]));
+}
+
+#[tokio::test]
+async fn the_adopted_parts_of_an_upload_spare_from_a_purge_and_not_from_the_files_withdrawal() {
+    let mut store = Store::new();
+    let film = store.file(9 * KIB).await;
+    let manifest = store.memory.state().chunks.remove(&film.top()[0]).unwrap();
+    let parts = store.unlisted().await.unwrap().loose;
+    let adopted = seeking(&[store.decide(store.memory.save_page(None, &parts)).publisher()]);
+    store.memory.state().chunks.insert(film.top()[0], manifest);
+    let top = store.folder(&[("film", &film)]);
+    let version = store.decide(store.memory.save_version("maps", None, &top));
+    let line = named(&store, &version, "film").await;
+    assert_eq!(store.covered(line.clone(), &adopted).await, store.chunks(&film).await);
+    let purge = Sparing { nameless: adopted.nameless, ..purging_in(1..=1, "film") };
+    assert_eq!(store.covered(line, &purge).await, [film.top()[0]].into());
 }
 
 #[tokio::test]
@@ -42,34 +68,11 @@ async fn a_purge_stops_while_a_chunk_of_any_known_file_is_on_no_member() {
     let version =
         store.decide(store.memory.save_version("maps", None, &store.folder(&[("a", &away)])));
     store.memory.state().chunks.remove(&away.top()[0]);
-    let given_up = store.cover(whole(&doomed), &purging(false)).await.unread_in;
+    let given_up = store.cover(whole(&doomed), &purging()).await.unread_in;
     assert_eq!(given_up, [version.root()].into());
-    for sparing in [seeking(&[]), Sparing { given_up, ..purging(false) }] {
+    for sparing in [seeking(&[]), Sparing { given_up, ..purging() }] {
         assert_eq!(store.covered(whole(&doomed), &sparing).await, store.chunks(&doomed).await);
     }
-}
-
-#[test]
-fn a_page_dates_no_link_of_several_that_have_no_bookmark() {
-    let [one, other, old, new] = [1, 2, 3, 4].map(|it| piece(Address([it; 32]), 1));
-    let bookmarks = [(&old, 20), (&old, 9), (&new, 10)].map(|(link, time)| Stray {
-        manifest: Address([0; 32]),
-        link: link.clone(),
-        draft_of: None,
-        is_leftover: false,
-        bookmarked_at: Some(time),
-    });
-    let mut pages = [vec![old, new.clone(), one.clone()], vec![one.clone(), other, new.clone()]];
-    leave_out_older(&mut pages, &bookmarks, 10);
-    assert_eq!(pages, [vec![new.clone(), one], vec![new]]);
-}
-
-#[test]
-#[should_panic(expected = "it passes for the thief's")]
-fn an_old_record_without_a_bookmark_is_kept_although_it_is_listed_late_and_alone() {
-    let mut pages = [vec![piece(Address([1; 32]), 1)]];
-    leave_out_older(&mut pages, &[], 10);
-    assert!(pages[0].is_empty(), "it passes for the thief's");
 }
 
 #[tokio::test]
@@ -79,25 +82,29 @@ async fn only_the_chunks_of_versions_and_listed_records_would_show_an_outage() {
     store.folder(&[("a", &unlisted)]);
     store.decide(store.memory.save_version("maps", None, &store.folder(&[("a", &named)])));
     // The version's record, its page and its file.
-    assert_eq!(store.find(&[], &purging(false)).await.witnesses(), 3);
+    assert_eq!(store.find(&[], &purging()).await.witnesses(), 3);
 }
 
-/// As after an outage that is older than the entries which a purge reads.
+/// As after an outage that is older than the entries which a purge reads. The search that comes before the copy is
+/// deleted then finds the record.
 #[tokio::test]
-#[should_panic(expected = "the absent record loses a file")]
-async fn a_purge_spares_an_unlisted_record_whose_top_page_is_away_without_a_trace() {
+async fn a_record_whose_top_page_was_away_without_a_trace_is_found_to_need_a_purged_chunk() {
     let mut store = Store::new();
     let shared = store.file(10).await;
     let [doomed, absent] = ["a", "b"].map(|name| store.folder(&[(name, &shared)]));
-    store.memory.state().chunks.remove(&absent.top()[0]);
-    let purged = store.covered(whole(&doomed), &purging(false)).await;
-    assert!(!purged.contains(&shared.top()[0]), "the absent record loses a file");
+    let page = store.memory.state().chunks.remove(&absent.top()[0]).unwrap();
+    let sparing =
+        Sparing { named: Some(vec![Place::Record(doomed.clone(), String::new())]), ..purging() };
+    let purged = store.covered(whole(&doomed), &sparing).await;
+    store.memory.state().chunks = [(absent.top()[0], page)].into();
+    let line =
+        TakedownLine { known: purged.into_iter().collect(), is_closed: true, ..whole(&doomed) };
+    let outcome = store.cover(line, &sparing).await.lines.remove(0);
+    assert_eq!(outcome.spared_in_records, [(absent, 1)].into());
 }
 
-/// No grant is revoked, and no date is given.
 #[tokio::test]
-#[should_panic(expected = "the honest version loses its file")]
-async fn a_purge_with_earlier_states_spares_honest_files_although_nothing_shows_the_theft() {
+async fn a_purge_of_a_thiefs_versions_spares_honest_files_although_nothing_shows_the_theft() {
     let mut store = Store::new();
     let (deed, junk) = (store.file(10).await, store.file(11).await);
     let mut newest = None;
@@ -106,6 +113,6 @@ async fn a_purge_with_earlier_states_spares_honest_files_although_nothing_shows_
         newest = Some(store.decide(store.memory.save_version("maps", newest.as_ref(), &top)));
     }
     let line = named(&store, newest.as_ref().unwrap(), "box").await;
-    let purged = store.covered(line, &purging(true)).await;
-    assert!(!purged.contains(&deed.top()[0]), "the honest version loses its file");
+    let purged = store.covered(line, &purging_in(2..=2, "box")).await;
+    assert_eq!([&deed, &junk].map(|it| purged.contains(&it.top()[0])), [false, true]);
 }

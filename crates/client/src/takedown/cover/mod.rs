@@ -26,7 +26,7 @@ use sectionstore_protocol::{Address, Name};
 
 use self::join::HashJoin;
 pub use self::kept::KeptManifests;
-pub use self::paths::{PathCursor, Paths};
+pub use self::paths::{PathCursor, Paths, Place};
 use crate::budget::{Budget, SHALLOW};
 use crate::error::blocking;
 use crate::folder::MAX_NESTING;
@@ -72,16 +72,8 @@ pub struct TakedownLine {
     pub known: Vec<Address>,
     /// The same for chunks that were spared then, and may be no longer.
     pub known_spared: Vec<Address>,
-    /// The files and folders under it, by their paths from its root. Only a purge of earlier states needs them.
-    pub parts: Vec<(String, Link)>,
-    /// The first version of its name in which it covers any path.
-    pub earliest: u64,
-    /// The versions after its own in which it covers none.
-    pub exempt: Vec<u64>,
     /// Whether no chunks but the known are looked for.
     pub is_closed: bool,
-    /// Whether it covers paths in the versions of names, and not only in collections without one.
-    pub holds_in_versions: bool,
 }
 
 /// What a line's path leads to.
@@ -106,11 +98,7 @@ impl TakedownLine {
             target,
             known: Vec::new(),
             known_spared: Vec::new(),
-            parts: Vec::new(),
-            earliest: 0,
-            exempt: Vec::new(),
             is_closed: false,
-            holds_in_versions: true,
         }
     }
 
@@ -236,16 +224,16 @@ pub async fn compute(
 ) -> Result<Cover, Error> {
     let paths = Paths::new(lines, collections);
     let walks = Vec::from_iter(collections.iter().map(|link| vec![Collection::nameless(link)]));
-    search(reader, lines, (paths, Paths::default()), walks.into_iter(), &|_| false, found).await
+    search(reader, lines, paths, walks.into_iter(), &|_| false, found).await
 }
 
-/// The same with any `paths`: those that are covered in collections without a name, and in versions.
+/// The same with any `paths`.
 /// The collections of each of the `walks` share a budget, and what one has met the others do not open again.
 /// A file's own chunk counts as unread too, if it `is_away` and no node gives it.
 pub(crate) async fn search(
     reader: &Reader,
     lines: &[TakedownLine],
-    (paths, paths_in_versions): (Paths, Paths),
+    paths: Paths,
     walks: impl Iterator<Item = Vec<Collection>>,
     is_away: &(dyn Fn(Address) -> bool + Sync),
     found: &(dyn Fn(usize, Address) + Sync),
@@ -260,7 +248,7 @@ pub(crate) async fn search(
         away: HashMap::new(),
         cover,
     });
-    let search = Search { reader, paths, paths_in_versions, state, is_away, found };
+    let search = Search { reader, paths, state, is_away, found };
     let indices = stream::iter(0..lines.len()).map(Ok);
     indices.try_for_each_concurrent(WALKS_AT_ONCE, |at| search.under(at, &lines[at])).await?;
     let walks = stream::iter(walks).map(Ok);
@@ -276,7 +264,6 @@ pub(crate) async fn search(
 struct Search<'a> {
     reader: &'a Reader,
     paths: Paths,
-    paths_in_versions: Paths,
     state: Mutex<SearchState>,
     is_away: &'a (dyn Fn(Address) -> bool + Sync),
     found: &'a (dyn Fn(usize, Address) + Sync),
@@ -515,8 +502,7 @@ impl Search<'_> {
     }
 
     fn paths_in<'a>(&'a self, collection: &'a Collection) -> &'a Paths {
-        let usual = if collection.name().is_some() { &self.paths_in_versions } else { &self.paths };
-        collection.paths.as_deref().unwrap_or(usual)
+        collection.paths.as_deref().unwrap_or(&self.paths)
     }
 
     fn state(&self) -> MutexGuard<'_, SearchState> {

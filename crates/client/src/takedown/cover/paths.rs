@@ -1,13 +1,24 @@
 //! Which paths the lines of a takedown cover.
 
 use std::collections::HashMap;
-use std::ops::Range;
+use std::ops::RangeInclusive;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::{TakedownLine, Target};
 use crate::spelling::canonical;
 use crate::{Link, Name, Root};
+
+/// What a person has named for a purge. All else spares.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Place {
+    /// A path in the record without a name that has this link. The empty path is all of it.
+    Record(Link, String),
+    /// A path in these versions of a name, whatever it leads to.
+    Versions(Name, RangeInclusive<u64>, String),
+    /// A path in those of these versions in which it leads to this link.
+    Unchanged(Name, RangeInclusive<u64>, String, Link),
+}
 
 /// The lines' paths as a trie, so that following a path costs the same however many there are.
 ///
@@ -22,8 +33,8 @@ pub struct Paths {
     roots: HashMap<Link, usize>,
     /// Where the lines begin that hold only in the versions of one name, in one of them, or in one record.
     named: HashMap<Root, usize>,
-    /// Where those begin that hold in a run of a name's versions, but for some.
-    earlier: HashMap<(Name, Range<u64>, Vec<u64>), usize>,
+    /// Where those begin that hold in a run of a name's versions.
+    runs: HashMap<(Name, RangeInclusive<u64>), usize>,
     nodes: Vec<TrieNode>,
 }
 
@@ -35,6 +46,8 @@ struct TrieNode {
     is_covered: bool,
     /// It is covered if it leads to one of these links. Each has the index of its line.
     namesakes: Vec<(usize, Link)>,
+    /// The same for places.
+    links: Vec<Link>,
 }
 
 /// How far a path that is not covered has come along those that are.
@@ -63,25 +76,18 @@ impl Paths {
         paths
     }
 
-    /// The paths that a steward's `lines` cover. One with a name holds in the versions of that name that
+    /// The paths that a withdrawal's `lines` cover. One with a name holds in the versions of that name that
     /// have the same link at its path, and nowhere else: any publisher can copy another's folder, or make
     /// a version of it. One without holds only below its own root. A whole version is covered alone, as a
     /// thief can restore any other.
-    pub(crate) fn exact(lines: &[TakedownLine], holds: impl Fn(&TakedownLine) -> bool) -> Self {
+    pub(crate) fn exact(lines: &[TakedownLine]) -> Self {
         let mut paths = Self::default();
-        for (index, line) in lines.iter().enumerate().filter(|(_, line)| holds(line)) {
+        for (index, line) in lines.iter().enumerate() {
             match (&line.named, &line.target) {
                 (Some(Root::Name(name, number)), Target::Found(link)) => {
                     let is_whole = names(&line.path).next().is_none();
-                    let (only, fresh) = (number.filter(|_| is_whole), paths.nodes.len());
-                    let start = *match (only, line.earliest) {
-                        (Some(only), earliest) if only < earliest => continue,
-                        (None, earliest) if earliest > 1 || !line.exempt.is_empty() => {
-                            let versions = (name.clone(), earliest..u64::MAX, line.exempt.clone());
-                            paths.earlier.entry(versions).or_insert(fresh)
-                        }
-                        _ => paths.named.entry(Root::Name(name.clone(), only)).or_insert(fresh),
-                    };
+                    let versions = Root::Name(name.clone(), number.filter(|_| is_whole));
+                    let start = *paths.named.entry(versions).or_insert(paths.nodes.len());
                     let node = paths.below(start, &line.path);
                     node.namesakes.push((index, link.clone()));
                     node.is_covered |= number.is_none();
@@ -106,15 +112,26 @@ impl Paths {
         paths
     }
 
-    /// Also covers each of the parts of a steward's `line` in the versions from its earliest up to its own, if its path
-    /// leads to the same link there. Whatever else those have in that folder spares.
-    pub(crate) fn cover_earlier_states(&mut self, (index, line): (usize, &TakedownLine)) {
-        let Some(Root::Name(name, Some(number))) = &line.named else { return };
-        for (path, link) in &line.parts {
-            let versions = (name.clone(), line.earliest..*number, Vec::new());
-            let start = *self.earlier.entry(versions).or_insert(self.nodes.len());
-            self.below(start, path).namesakes.push((index, link.clone()));
+    /// The paths that a purge covers: these `places`, and no other path to the same files.
+    pub(crate) fn of_places(places: &[Place]) -> Self {
+        let mut paths = Self::default();
+        for place in places {
+            let fresh = paths.nodes.len();
+            let (start, path) = match place {
+                Place::Record(link, path) => {
+                    (*paths.named.entry(Root::Link(link.clone())).or_insert(fresh), path)
+                }
+                Place::Versions(name, numbers, path) | Place::Unchanged(name, numbers, path, _) => {
+                    (*paths.runs.entry((name.clone(), numbers.clone())).or_insert(fresh), path)
+                }
+            };
+            let node = paths.below(start, path);
+            match place {
+                Place::Unchanged(.., link) => node.links.push(link.clone()),
+                _ => node.is_covered = true,
+            }
         }
+        paths
     }
 
     /// Like [`Self::start`], for what may be a `version` of a name.
@@ -123,11 +140,10 @@ impl Paths {
             return self.arrive(Vec::from_iter(self.named.get(version).copied()), root);
         };
         let starts = [version, &Root::Name(name.clone(), None)].map(|it| self.named.get(it));
-        let earlier = self.earlier.iter().filter_map(|((of, versions, exempt), start)| {
-            let holds = |it| versions.contains(&it) && !exempt.contains(&it);
-            (of == name && number.is_some_and(holds)).then_some(start)
+        let runs = self.runs.iter().filter_map(|((of, numbers), start)| {
+            (of == name && number.is_some_and(|it| numbers.contains(&it))).then_some(start)
         });
-        self.arrive(starts.into_iter().flatten().chain(earlier).copied().collect(), root)
+        self.arrive(starts.into_iter().flatten().chain(runs).copied().collect(), root)
     }
 
     /// Whether there are no lines.
@@ -167,7 +183,9 @@ impl Paths {
     fn arrive(&self, mut nodes: Vec<usize>, link: &Link) -> Option<PathCursor> {
         nodes.extend(self.roots.get(link));
         let covers = |node: &TrieNode| {
-            node.is_covered || node.namesakes.iter().any(|(_, namesake)| namesake == link)
+            node.is_covered
+                || node.links.contains(link)
+                || node.namesakes.iter().any(|(_, namesake)| namesake == link)
         };
         (!nodes.iter().any(|node| covers(&self.nodes[*node]))).then_some(PathCursor(nodes))
     }

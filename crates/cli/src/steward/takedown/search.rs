@@ -1,0 +1,113 @@
+//! The search for all that needs a chunk, which comes before a purge, and again before its copy is deleted.
+
+use std::collections::BTreeSet;
+use std::fmt::Display;
+
+use anyhow::{Result, bail, ensure};
+use sectionstore_client::adopt::Seeking;
+use sectionstore_client::cover::{Place, TakedownLine};
+use sectionstore_client::{Client, Link, NetworkCover, Root, Sparing};
+
+use super::outage;
+use super::withdrawals::{Withdrawal, Withdrawals};
+use crate::steward::adopt;
+use crate::steward::folder::Steward;
+
+/// So many records are named in one piece of advice.
+const MOST_NAMED: usize = 8;
+
+#[derive(Default, clap::Args)]
+pub struct Search {
+    /// Spare this record too, from now on and until it is withdrawn by this link
+    #[arg(long, value_name = "LINK")]
+    pub spare: Vec<Link>,
+    /// Go on although NAME@VERSION, any version of NAME or a LINK cannot be read, may be an edit's leftover, or needs what --forget deletes. It loses what it shares with these
+    #[arg(long, value_name = "VERSION")]
+    pub give_up: Vec<Root>,
+    /// Go on although a section has been re-founded. Check first that `log` shows every name's versions
+    #[arg(long)]
+    after_refounding: bool,
+    /// Go on although four nodes of a section have gone silent and are not back. An unlisted record that only they show loses what it shares with these
+    #[arg(long)]
+    without_absent_nodes: bool,
+}
+
+impl Search {
+    /// All but the `places` spares from the `chosen` withdrawals. So does any other, as that may be undone.
+    pub fn sparing(
+        &self,
+        steward: &Steward,
+        withdrawals: &Withdrawals,
+        chosen: &[&Withdrawal],
+        places: Vec<Place>,
+    ) -> Sparing {
+        let seeking =
+            Seeking { adopters: adopt::adopters(steward), is_thorough: true, ..Seeking::default() };
+        let mut sparing = Sparing {
+            kept: withdrawals.spare.clone(),
+            lost: withdrawals.lost(),
+            nameless: Some(seeking),
+            earlier_versions: true,
+            named: Some(places),
+            given_up: self.give_up.iter().cloned().collect(),
+            ..Sparing::default()
+        };
+        for other in withdrawals.all.iter().filter(|it| !chosen.iter().any(|one| one.is_same(it))) {
+            // One that was given by a link may be in no version or register.
+            if let (None, Some((.., link))) = (other.named(), &other.place)
+                && !sparing.links.contains(link)
+            {
+                sparing.links.push(link.clone());
+            }
+        }
+        sparing
+    }
+
+    /// Fails if nodes that are away may have all that shows a record.
+    pub async fn ensure_no_outage(
+        &self,
+        client: &Client,
+        chosen: &[&Withdrawal],
+        found: &NetworkCover,
+        nothing: &str,
+    ) -> Result<()> {
+        // The link of a file of one chunk names all that goes.
+        if self.without_absent_nodes || chosen.iter().all(|it| it.is_one_chunk()) {
+            return Ok(());
+        }
+        outage::ensure_none(client, found.witnesses, nothing).await
+    }
+
+    /// Fails unless all that could spare a chunk is known. An error begins with `nothing`.
+    pub async fn cover(
+        &self,
+        client: &Client,
+        lines: &[TakedownLine],
+        sparing: &Sparing,
+        nothing: &str,
+    ) -> Result<NetworkCover> {
+        let found = client.cover(lines, sparing).await?;
+        ensure!(
+            !found.is_refounded || self.after_refounding,
+            "{nothing}, as a re-founding may have lost names or set them back: check that `ls` \
+             and `log` show them all, give --spare for any link that is missing, and add --after-refounding"
+        );
+        let Some(cause) = found.cover.unread.as_ref().or(found.doubt.as_ref()) else {
+            return Ok(found);
+        };
+        let roots = BTreeSet::from_iter(found.cover.unread_in.iter().map(Root::to_string));
+        let advice = match give_up_flags(roots) {
+            flags if flags.is_empty() => flags,
+            flags => format!(
+                ". If that stays so, and what cannot be read may lose what it shares with this, add{flags} \
+                 (a name alone stands for all of its versions)"
+            ),
+        };
+        bail!("{nothing}, as it is not known what the other records use: {cause}{advice}")
+    }
+}
+
+/// The first few of the flags that give up these `roots`, each after a space.
+pub fn give_up_flags(roots: impl IntoIterator<Item = impl Display>) -> String {
+    roots.into_iter().take(MOST_NAMED).map(|root| format!(" --give-up {root}")).collect()
+}

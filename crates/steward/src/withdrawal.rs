@@ -1,0 +1,163 @@
+//! One withdrawal, as the steward's folder records it.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+use sectionstore_client::cover::{TakedownLine, Target};
+use sectionstore_client::{Link, Root};
+use sectionstore_protocol::notice::Takedowns;
+use sectionstore_protocol::{Address, Notices, PublicKey};
+use serde::{Deserialize, Serialize};
+
+/// What stands for chunks in the notice of which the steward's folder has no record.
+pub const UNRECORDED: &str = "chunks that were withdrawn with another copy of this folder";
+/// How a withdrawal of lost chunks begins to describe itself. No name has a space.
+pub const LOST: &str = "chunks by address";
+
+/// What the steward has asked for, and the chunks that this has come to.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Withdrawal {
+    /// By which commands name it.
+    pub number: u64,
+    /// What the steward has asked for.
+    pub what: String,
+    /// The link, the path in it and what that leads to. None if it is only a set of chunks.
+    pub place: Option<(Link, String, Link)>,
+    /// Whether this command was given it as `NAME/path`. A version that comes meanwhile then spares nothing there.
+    #[serde(skip)]
+    pub is_of_newest: bool,
+    /// Whether it has only ever been given as `NAME@VERSION/path`.
+    #[serde(default)]
+    pub is_of_one_version: bool,
+    /// Where releases up to 0.4.0 have kept the links that are spared.
+    #[serde(default, skip_serializing)]
+    pub spare: Vec<Link>,
+    /// Whether such a release seems to have withdrawn this link after it had spared it. Its file cannot prove that
+    /// order, so the link stays spared until this very withdrawal is purged.
+    #[serde(default)]
+    pub follows_old_spare: bool,
+    /// Its chunks that nodes keep, and refuse to readers.
+    pub withdrawn: BTreeSet<Address>,
+    /// Those that they delete.
+    pub purged: BTreeSet<Address>,
+    /// The grant, if this is all that one has written.
+    #[serde(default)]
+    pub written_by: Option<PublicKey>,
+    /// The newest version of that grant's register, if the grant is revoked. With that withdrawn, nothing that
+    /// the register lists is due. It is in no [line](Self::line), as no other takedown can cover a version.
+    #[serde(default)]
+    pub register: Option<Address>,
+    /// The grants that have saved it, as a purge has found them. A later one could no longer tell.
+    #[serde(default)]
+    pub savers: BTreeSet<PublicKey>,
+    /// The folder into which its last purge has copied.
+    #[serde(default)]
+    pub copy: Option<PathBuf>,
+    /// The chunks that the copy lacks, as other records had them too. With its pages purged, nothing else shows that
+    /// an undo needs these.
+    #[serde(default)]
+    pub relies_on: BTreeSet<Address>,
+    /// Whether an undo of its purge has begun, and has not yet saved all chunks again.
+    #[serde(default)]
+    pub is_returning: bool,
+    /// The highest number that any withdrawal had when this one was last asked for.
+    #[serde(default)]
+    pub asked_after: u64,
+    /// When it was last signed, until a purge has waited for it to be known. No rule goes by the time itself.
+    #[serde(default)]
+    pub signed_at: Option<SystemTime>,
+}
+
+impl Withdrawal {
+    /// How `--json` shows it.
+    pub fn describe(&self, spared: impl Serialize) -> serde_json::Value {
+        let hex = |all: &BTreeSet<Address>| Vec::from_iter(all.iter().map(Address::to_string));
+        serde_json::json!({
+            "number": self.number, "what": self.what, "spared": spared,
+            "withdrawn": hex(&self.withdrawn), "purged": hex(&self.purged),
+        })
+    }
+
+    /// As readers meet it, after the purges of other copies of the folder too.
+    pub fn under(&self, takedowns: &Takedowns) -> Self {
+        let mut now = self.clone();
+        now.purged.extend(now.withdrawn.extract_if(.., |chunk| takedowns.is_purged(chunk)));
+        now
+    }
+
+    /// Whether `other` is this one, asked for again.
+    pub fn is_same(&self, other: &Self) -> bool {
+        self.place == other.place && self.what == other.what
+    }
+
+    /// The chunks on the nodes that an undo of it, or of its purge, would need. The root's list has those that are `purged`.
+    pub fn needs(&self, purged: &BTreeSet<Address>) -> BTreeSet<Address> {
+        let is_purged = !self.purged.is_disjoint(purged);
+        self.withdrawn.iter().chain(self.relies_on.iter().filter(|_| is_purged)).copied().collect()
+    }
+
+    /// Whether its chunks were given up as lost.
+    pub fn is_lost(&self) -> bool {
+        self.what.starts_with(LOST)
+    }
+
+    /// Whether nodes serve any of its chunks, if their notices are `theirs`.
+    pub fn is_ended_by(&self, theirs: &Notices) -> bool {
+        self.withdrawn.iter().any(|chunk| is_served(theirs, chunk))
+    }
+
+    /// Whether more is ended than the chunks that another's undo has freed.
+    pub fn is_wholly_ended_by(&self, theirs: &Notices) -> bool {
+        let tops = self.top().iter().filter(|top| self.withdrawn.contains(top));
+        tops.chain(&self.register).any(|chunk| is_served(theirs, chunk))
+            || self.withdrawn.iter().all(|chunk| is_served(theirs, chunk))
+    }
+
+    /// The chunks without which no reader gets what was asked for.
+    pub fn top(&self) -> &[Address] {
+        self.place.as_ref().map_or(&[], |(.., link)| link.top())
+    }
+
+    /// Whether it is a file of one chunk, by its own link. Any small file with that chunk is the same record.
+    pub fn is_one_chunk(&self) -> bool {
+        let is_file = matches!(&self.place, Some((Link::File(_), ..)));
+        is_file && self.withdrawn.len() <= 1 && self.place.iter().all(|it| it.0.top().len() == 1)
+    }
+
+    /// Its paths, and the chunks that it has withdrawn. No others are looked for if it `is_closed`.
+    pub fn line(&self, is_closed: bool) -> TakedownLine {
+        let known = Vec::from_iter(self.withdrawn.iter().copied());
+        let Some((root, path, link)) = self.place.clone() else {
+            return TakedownLine::of_chunks(known);
+        };
+        let named = match self.named() {
+            Some(Root::Name(name, _)) if self.is_of_newest => Some(Root::Name(name, None)),
+            named => named,
+        };
+        TakedownLine {
+            named,
+            target: Target::Found(link),
+            known,
+            is_closed,
+            ..TakedownLine::new(root, path)
+        }
+    }
+
+    /// Its link, if it was asked for by that alone.
+    pub fn own_link(&self) -> Option<&Link> {
+        let (root, path, _) = self.place.as_ref()?;
+        (self.named().is_none() && path.split('/').all(str::is_empty)).then_some(root)
+    }
+
+    /// The version by which its [place](Self::place) was given, if not by a link.
+    pub fn named(&self) -> Option<Root> {
+        self.what.split('/').next()?.parse().ok().filter(|start| matches!(start, Root::Name(..)))
+    }
+}
+
+/// Whether nodes give readers `chunk`, if their notices are `theirs`.
+pub fn is_served(theirs: &Notices, chunk: &Address) -> bool {
+    let lists = [theirs.withdrawn(), &theirs.root().purged];
+    lists.iter().all(|it| theirs.contains(it, &chunk.0) == Some(false))
+}
