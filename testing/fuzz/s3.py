@@ -1,6 +1,7 @@
-"""Sends damaged but rightly signed S3 requests to a network of its own: s3.py BINARY SECONDS [SEED].
+"""Sends damaged S3 requests to a network of its own: s3.py BINARY SECONDS [SEED].
 
-No answer may be a 500, the gateway must live, and a listing must be what the whole list of keys implies.
+Most are rightly signed after the damage. In the others, the signature's own fields are damaged.
+No answer may be a 500, nothing may panic, and a listing must be what the whole list of keys implies.
 """
 
 import hashlib
@@ -17,7 +18,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from http.client import HTTPConnection
 from pathlib import Path
-from urllib.parse import quote, unquote, urlsplit
+from urllib.parse import quote, unquote, urlencode, urlsplit
 
 Fields = dict[str, str]
 # A method, a key, a query, headers and a body.
@@ -26,6 +27,7 @@ Call = tuple[str, str, Fields, Fields, str]
 WORDS = [
     *map(str, [0, 1, -1, 10001, 2**31 - 1, 2**63 - 1, 2**64 - 1]),
     *["%", "%00", "%ff", "..", "&#0;", "]]>"],
+    *["=?=", "=?", "?=", "=?UTF-8?Q?=", "W/", "&#x110000;", "&a;", "<a>", "</", "<?", "<!--", "<!DOCTYPE", "\r\n"],
     *"/\\\"'<>&?=,;:*+-. \0üİ语\u0308\u212a\U0010ffff",
 ]
 ETAG = '"900150983cd24fb0d6963f7d28e17f72"'
@@ -36,9 +38,9 @@ DATE = "Fri, 08 Jan 2027 19:30:00 GMT"
 def send(s3: Fields, call: Call) -> tuple[int, str]:
     method, key, query, given, body = call
     host, now = urlsplit(s3["url"]).netloc, time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
-    digest = hashlib.sha256(body.encode()).hexdigest()
-    headers = {name: " ".join(value.replace("\0", "").split()) for name, value in given.items()}
-    headers = dict(sorted((headers | {"host": host, "x-amz-date": now, "x-amz-content-sha256": digest}).items()))
+    headers = {"x-amz-content-sha256": hashlib.sha256(body.encode()).hexdigest()} | given
+    headers = {name: " ".join(value.replace("\0", "").split()) for name, value in headers.items()}
+    headers, digest = dict(sorted((headers | {"host": host, "x-amz-date": now}).items())), headers["x-amz-content-sha256"]
     path = quote(f"/sample/{key}")
     asked = "&".join(f"{name}={quote(value, safe='')}" for name, value in sorted(query.items()))
     names, scope = ";".join(headers), f"{now[:8]}/any/s3/aws4_request"
@@ -50,8 +52,13 @@ def send(s3: Fields, call: Call) -> tuple[int, str]:
     headers["authorization"] = (
         f"AWS4-HMAC-SHA256 Credential={s3['access_key']}/{scope}, SignedHeaders={names}, Signature={signature.hex()}"
     )
-    with closing(HTTPConnection(host, timeout=120)) as connection:
-        connection.request(method, f"{path}?{asked}", body.encode(), {k: v.encode() for k, v in headers.items()})
+    return exchange(s3, method, f"{path}?{asked}", headers, body)
+
+
+def exchange(s3: Fields, method: str, target: str, headers: Fields, body: str = "") -> tuple[int, str]:
+    with closing(HTTPConnection(urlsplit(s3["url"]).netloc, timeout=120)) as connection:
+        sent = {name: re.sub("[\0\r\n]", "", value).encode() for name, value in headers.items()}
+        connection.request(method, target, body.encode(), sent)
         response = connection.getresponse()
         return response.status, response.read().decode(errors="replace")
 
@@ -61,7 +68,16 @@ def samples(key: str, upload: str) -> list[Call]:
     source = {"x-amz-copy-source": f"/sample/{key}", "x-amz-copy-source-if-match": ETAG}
     parts = f"<Part><PartNumber>1</PartNumber><ETag>{ETAG}</ETag><ChecksumCRC32>{CRC}</ChecksumCRC32></Part>"
     markers = {"key-marker": key, "upload-id-marker": upload, "max-uploads": "2", "delimiter": "/", "prefix": ""}
+    chunked = {"x-amz-content-sha256": "STREAMING-UNSIGNED-PAYLOAD-TRAILER", "x-amz-decoded-content-length": "3"}
+    chunked |= {"x-amz-trailer": "x-amz-checksum-crc32", "content-encoding": "aws-chunked"}
+    dated = {f"x-amz-copy-source-if-{name}-since": DATE for name in ["modified", "unmodified"]}
+    gone = f"<Key>{key}.copy</Key><ETag>{ETAG}</ETag><LastModifiedTime>{DATE}</LastModifiedTime><Size>3</Size>"
     return [
+        ("PUT", key, {}, chunked, f"3\r\nabc\r\n0\r\nx-amz-checksum-crc32:{CRC}\r\n\r\n"),
+        ("PUT", key, {}, {"x-amz-meta-a": "=?UTF-8?Q?M=C3=BC?= =?UTF-8?B?YQ==?=", "if-match": ETAG}, "abc"),
+        ("PUT", f"{key}.copy", {}, source | dated | {"x-amz-copy-source-if-none-match": '"a"'}, ""),
+        ("POST", "", {"delete": ""}, {}, f"<Delete><Object>{gone}</Object><Quiet>true</Quiet></Delete>"),
+        ("PUT", "", {}, {}, "<CreateBucketConfiguration><LocationConstraint>a</LocationConstraint></CreateBucketConfiguration>"),
         ("PUT", key, {}, crc | {"content-md5": "kAFQmDzST7DWlj99KOF/cg==", "x-amz-meta-a": "b"}, "abc"),
         ("PUT", key, {}, {"content-type": "text/plain", "expires": DATE, "content-encoding": "gzip"}, "abc"),
         ("PUT", f"{key}.copy", {}, source | {"x-amz-metadata-directive": "REPLACE"}, ""),
@@ -83,8 +99,22 @@ def samples(key: str, upload: str) -> list[Call]:
 def damage(rng: random.Random, text: str) -> str:
     while rng.random() < 0.25:
         at = rng.randint(0, len(text))
-        text = text[:at] + rng.choice(WORDS) * rng.choice([0, 1, 1, 1, 1, 70]) + text[at + rng.choice([0, 1, 2, 99]) :]
+        text = text[:at] + rng.choice(WORDS) * rng.choice([0, 1, 1, 1, 1, 70]) + text[at + rng.choice([0, 1, 1, 2, 99]) :]
     return text
+
+
+def unsigned(s3: Fields) -> list[tuple[Fields, Fields]]:
+    """The query and headers of each kind of signature, with a wrong one."""
+    now, key, wrong = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime()), s3["access_key"], "0" * 64
+    scope, v4 = f"{key}/{now[:8]}/any/s3/aws4_request", "AWS4-HMAC-SHA256"
+    signed = f"{v4} Credential={scope}, SignedHeaders=host;x-amz-content-sha256;x-amz-date, Signature={wrong}"
+    url = {"Algorithm": v4, "Credential": scope, "Date": now, "Expires": "60", "SignedHeaders": "host", "Signature": wrong}
+    return [
+        ({}, {"authorization": signed, "x-amz-date": now, "x-amz-content-sha256": wrong}),
+        ({f"X-Amz-{name}": value for name, value in url.items()}, {"content-type": "a/b; c=d"}),
+        ({}, {"authorization": f"AWS {key}:YQ==", "date": time.strftime("%a, %d %b %Y %T GMT", time.gmtime())}),
+        ({"AWSAccessKeyId": key, "Expires": "4000000000", "Signature": "YQ=="}, {"x-amz-decoded-content-length": "1"}),
+    ]
 
 
 def storm(s3: Fields, seed: int, end: float) -> Counter[int]:
@@ -104,6 +134,11 @@ def storm(s3: Fields, seed: int, end: float) -> Counter[int]:
             except Exception:
                 print(call)
                 raise
+            statuses[status] += 1
+        for query, headers in rng.choices(unsigned(s3), k=200):
+            query, headers = ({name: damage(rng, value) for name, value in it.items()} for it in (query, headers))
+            status, answer = exchange(s3, "GET", f"/sample/{key}?{urlencode(query)}", headers)
+            assert 400 <= status != 500, (query, headers, answer)
             statuses[status] += 1
     return statuses
 
@@ -146,6 +181,7 @@ def main(binary: str, seconds: str, seed: str = "0") -> None:
                 storms = [pool.submit(storm, s3, 16 * int(seed) + nth, end) for nth in range(16)]
                 print("statuses:", dict(sum((it.result() for it in storms), Counter[int]())))
             check_listings(s3, random.Random(seed), time.time() + 0.2 * int(seconds))
+            assert "\nsectionstore_panics_total 0\n" in exchange(s3, "GET", "/metrics", {})[1]
         finally:
             dev.terminate()
             dev.wait()

@@ -9,7 +9,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::Router;
-use futures_util::TryFutureExt;
+use axum::response::IntoResponse;
+use futures_util::{FutureExt, TryFutureExt};
 use hyper::body::{Body, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -24,6 +25,8 @@ use tokio_util::sync::CancellationToken;
 use tracing::{debug, warn};
 
 use crate::budget::Budget;
+use crate::panics::contain_async;
+use crate::problem::Problem;
 use crate::processor::Processor;
 use crate::proxy::{self, TrustedProxy};
 use crate::socket::{ReaderSocket, STALL};
@@ -131,32 +134,33 @@ pub(crate) async fn accept(
     );
     loop {
         tokio::select! {
-            biased;
-            Some(ended) = connections.join_next_with_id() => match ended {
-                Ok((id, result)) => {
-                    open.remove(id);
-                    result.unwrap_or_else(|error| debug!("a connection ended early: {error}"));
-                }
-                Err(error) => assert!(error.is_cancelled(), "a connection has panicked: {error}"),
-            },
-            () = &mut stop => break,
-            accepted = listener.accept() => match accepted {
-                Ok((stream, from)) => {
-                    let peer = from.ip();
-                    let is_proxy = proxy::is_trusted(&server.proxies, peer);
-                    let source = (!is_proxy).then(|| Source::of(Some(peer)));
-                    if open.make_way(source) {
-                        let conversation =
-                            converse(stream, peer, server.clone(), stopping.child_token());
-                        open.insert(source, connections.spawn(conversation));
-                    }
-                }
-                Err(error) => {
-                    warn!("cannot accept a connection: {error}");
-                    sleep(ACCEPT_PAUSE).await;
-                }
-            },
-        }
+                   biased;
+                   Some(ended) = connections.join_next_with_id() => match ended {
+                       Ok((id, result)) => {
+                           open.remove(id);
+                           result.unwrap_or_else(|error| debug!("a connection ended early: {error}"));
+                       }
+                       Err(error) => assert!(error.is_cancelled(), "a connection has panicked: {error}"),
+                   },
+                   () = &mut stop => break,
+                   accepted = listener.accept() => match accepted {
+                       Ok((stream, from)) => {
+                           let peer = from.ip();
+                           let is_proxy = proxy::is_trusted(&server.proxies, peer);
+                           let source = (!is_proxy).then(|| Source::of(Some(peer)));
+                           if open.make_way(source) {
+                               let conversation =
+                                   converse(stream, peer, server.clone(), stopping.child_token());
+                               let contained = contain_async(conversation).map(|it| it.unwrap_or(Ok(())));
+        open.insert(source, connections.spawn(contained));
+                           }
+                       }
+                       Err(error) => {
+                           warn!("cannot accept a connection: {error}");
+                           sleep(ACCEPT_PAUSE).await;
+                       }
+                   },
+               }
     }
     drop(listener);
     stopping.cancel();
@@ -182,11 +186,14 @@ async fn converse(
         request.extensions_mut().insert(reader);
         account.charge_to(reader);
         is_unframed.fetch_or(request.version() < Version::HTTP_11, Relaxed);
-        routes.call(request).inspect_ok(|answer| {
-            let has_length = answer.headers().contains_key(header::CONTENT_LENGTH)
-                || answer.body().size_hint().exact().is_some();
-            is_unframed.fetch_or(!has_length, Relaxed);
-        })
+        let failed = || Ok(Problem::Panicked.into_response());
+        contain_async(routes.call(request)).map(move |it| it.unwrap_or_else(failed)).inspect_ok(
+            |answer| {
+                let has_length = answer.headers().contains_key(header::CONTENT_LENGTH)
+                    || answer.body().size_hint().exact().is_some();
+                is_unframed.fetch_or(!has_length, Relaxed);
+            },
+        )
     });
     let serve = async {
         let mut connection = pin!(

@@ -14,6 +14,7 @@ use sectionstore_client::Stats;
 use sectionstore_protocol::Release;
 
 use crate::health::{NetworkHealth, SectionCondition};
+use crate::panics;
 use crate::waits::RecentWaits;
 
 pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -145,6 +146,7 @@ fn snapshot(health: &NetworkHealth, traffic: Stats, buffer_bytes: u64) -> Regist
         ("messages", "Requests sent to nodes", traffic.messages),
         ("corrections", "Proofs received from nodes", traffic.corrections),
         ("hedges", "Late reads that were sent to another copy", traffic.hedges),
+        ("panics", "Requests and records on which a library has panicked", panics::contained()),
     ] {
         registry.register(name, help, ConstCounter::new(value));
     }

@@ -66,6 +66,8 @@ pub(crate) enum Problem {
     NoImages,
     #[error("unavailable: this gateway's index has failed, and its log says why")]
     Index,
+    #[error("a library has failed on this request, and the gateway's log says how")]
+    Panicked,
 }
 
 impl Problem {
@@ -90,6 +92,7 @@ impl Problem {
                 StatusCode::UNAVAILABLE_FOR_LEGAL_REASONS
             }
             Self::Changed | Self::Replaced => StatusCode::PRECONDITION_FAILED,
+            Self::Panicked => StatusCode::INTERNAL_SERVER_ERROR,
             Self::NoLength => StatusCode::LENGTH_REQUIRED,
             Self::Token => StatusCode::UNAUTHORIZED,
             Self::Wrapped(_) => StatusCode::UNSUPPORTED_MEDIA_TYPE,

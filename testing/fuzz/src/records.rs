@@ -1,4 +1,4 @@
-//! What a gateway reads in a saved file: its type, its words and an image's size. A panic there ends the gateway.
+//! What a gateway reads in a saved file: its type, its words and an image's size.
 
 #[path = "../../../crates/gateway/src/content/dimensions.rs"]
 mod dimensions;

@@ -251,6 +251,11 @@ def odd_headers() -> None:
     same(ask("PUT", "odd/url?content-disposition=inline%3B%20filename%3DM%C3%BCller", b"url")[0], 200)
     has("odd/url", b"url")
     same(ask("PUT", "odd/url?content-disposition=a%0Ab")[0], 400)
+    asked = TWO.get_object(**at("odd/url"), ResponseContentDisposition="inline; filename=ü")
+    same(asked["ContentDisposition"].encode("latin-1").decode(), "inline; filename=ü")
+    for word in ["=?=", "=?ISO-8859-1?Q?M=FCller?="]:
+        same(ask("PUT", "odd/words", b"", {"x-amz-meta-author": word, "Expires": "0"})[0], 200)
+        same([ask("GET", "odd/words")[1][name] for name in ["x-amz-meta-author", "Expires"]], [word, "0"])
 
     # They pass every check that other writes do.
     key = DEV["s3"]["access_key"]

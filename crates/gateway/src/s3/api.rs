@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use super::Store;
 use super::allowed::ensure_allowed;
-use super::detour::{Signed, as_signed};
+use super::detour::{Signed, as_signed, copy_as_signed};
 use super::object::timestamp;
 use super::refusal::{Answer, Refusal, refuse};
 use crate::problem::Problem;
@@ -53,9 +53,11 @@ impl S3Auth for Api {
 #[async_trait]
 impl S3Access for Api {
     async fn check(&self, call: &mut S3AccessContext<'_>) -> S3Result<()> {
-        let signed = call.extensions_mut().get::<Signed>().and_then(|it| it.credentials.clone());
-        self.0.account(signed.as_ref().or(call.credentials()))?;
-        Ok(ensure_allowed(call.s3_op().name(), call.method(), call.uri(), call.headers())?)
+        let (name, method) = (call.s3_op().name().to_owned(), call.method().clone());
+        let Signed { credentials, uri, headers, .. } =
+            call.extensions_mut().get().expect("each request takes the detour");
+        self.0.account(credentials.as_ref())?;
+        Ok(ensure_allowed(&name, &method, uri, headers)?)
     }
 }
 
@@ -68,87 +70,87 @@ impl NameValidation for Api {
 #[async_trait]
 impl S3 for Api {
     async fn put_object(&self, request: S3Request<PutObjectInput>) -> Reply<PutObjectOutput> {
-        Ok(self.0.put(as_signed(request, |_| None)).await?)
+        Ok(self.0.put(as_signed(request)).await?)
     }
 
     async fn copy_object(&self, request: S3Request<CopyObjectInput>) -> Reply<CopyObjectOutput> {
-        Ok(self.0.copy(as_signed(request, |it| Some(&mut it.copy_source))).await?)
+        Ok(self.0.copy(copy_as_signed(request, |it| &mut it.copy_source)).await?)
     }
 
     async fn delete_object(
         &self,
         request: S3Request<DeleteObjectInput>,
     ) -> Reply<DeleteObjectOutput> {
-        Ok(self.0.delete(request).await?)
+        Ok(self.0.delete(as_signed(request)).await?)
     }
 
     async fn delete_objects(
         &self,
         request: S3Request<DeleteObjectsInput>,
     ) -> Reply<DeleteObjectsOutput> {
-        Ok(self.0.delete_many(request).await?)
+        Ok(self.0.delete_many(as_signed(request)).await?)
     }
 
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> Reply<GetObjectOutput> {
-        in_time(self.0.get(request)).await
+        in_time(self.0.get(as_signed(request))).await
     }
 
     async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Reply<HeadObjectOutput> {
-        in_time(self.0.head(request)).await
+        in_time(self.0.head(as_signed(request))).await
     }
 
     async fn list_objects(&self, request: S3Request<ListObjectsInput>) -> Reply<ListObjectsOutput> {
-        in_time(self.0.list(request)).await
+        in_time(self.0.list(as_signed(request))).await
     }
 
     async fn list_objects_v2(
         &self,
         request: S3Request<ListObjectsV2Input>,
     ) -> Reply<ListObjectsV2Output> {
-        in_time(self.0.list_v2(request)).await
+        in_time(self.0.list_v2(as_signed(request))).await
     }
 
     async fn create_multipart_upload(
         &self,
         request: S3Request<CreateMultipartUploadInput>,
     ) -> Reply<CreateMultipartUploadOutput> {
-        Ok(self.0.begin(as_signed(request, |_| None)).await?)
+        Ok(self.0.begin(as_signed(request)).await?)
     }
 
     async fn upload_part(&self, request: S3Request<UploadPartInput>) -> Reply<UploadPartOutput> {
-        Ok(self.0.put_part(request).await?)
+        Ok(self.0.put_part(as_signed(request)).await?)
     }
 
     async fn upload_part_copy(
         &self,
         request: S3Request<UploadPartCopyInput>,
     ) -> Reply<UploadPartCopyOutput> {
-        Ok(self.0.copy_part(as_signed(request, |it| Some(&mut it.copy_source))).await?)
+        Ok(self.0.copy_part(copy_as_signed(request, |it| &mut it.copy_source)).await?)
     }
 
     async fn complete_multipart_upload(
         &self,
         request: S3Request<CompleteMultipartUploadInput>,
     ) -> Reply<CompleteMultipartUploadOutput> {
-        Ok(self.0.complete(request).await?)
+        Ok(self.0.complete(as_signed(request)).await?)
     }
 
     async fn abort_multipart_upload(
         &self,
         request: S3Request<AbortMultipartUploadInput>,
     ) -> Reply<AbortMultipartUploadOutput> {
-        Ok(self.0.abort(request).await?)
+        Ok(self.0.abort(as_signed(request)).await?)
     }
 
     async fn list_parts(&self, request: S3Request<ListPartsInput>) -> Reply<ListPartsOutput> {
-        Ok(self.0.list_parts(request).await?)
+        Ok(self.0.list_parts(as_signed(request)).await?)
     }
 
     async fn list_multipart_uploads(
         &self,
         request: S3Request<ListMultipartUploadsInput>,
     ) -> Reply<ListMultipartUploadsOutput> {
-        Ok(self.0.list_uploads(request).await?)
+        Ok(self.0.list_uploads(as_signed(request)).await?)
     }
 
     async fn head_bucket(&self, request: S3Request<HeadBucketInput>) -> Reply<HeadBucketOutput> {
@@ -173,11 +175,13 @@ impl S3 for Api {
         &self,
         request: S3Request<CreateBucketInput>,
     ) -> Reply<CreateBucketOutput> {
+        let request = as_signed(request);
         self.0.writer(request.credentials.as_ref(), &request.input.bucket).await?;
         Ok(S3Response::new(CreateBucketOutput::default()))
     }
 
     async fn list_buckets(&self, request: S3Request<ListBucketsInput>) -> Reply<ListBucketsOutput> {
+        let request = as_signed(request);
         let names = self.0.account(request.credentials.as_ref())?.writers.keys();
         let ListBucketsInput { prefix, continuation_token: after, max_buckets, .. } = request.input;
         let mut names = Vec::from_iter(names.map(Name::as_str).filter(|name| {

@@ -1,7 +1,7 @@
 //! S3, as `docs/s3.md` describes it. A bucket is a name, and a key is a path in its newest version.
 //!
 //! It shares the gateway's port: a request is S3's if it is signed as one. It passes a [`screen`], `s3s` checks
-//! its signature and parses it, and [`api`] hands it on if all that it asks for is [`allowed`]. A read has the
+//! its signature and parses it by a [`detour`], and [`api`] hands it on if all that it asks for is [`allowed`]. A read has the
 //! newest version confirmed first
 //! ([`snapshot`]). A write saves its bytes ([`intake`]), and is acknowledged once a version that has it
 //! is decided ([`commit`]).

@@ -83,6 +83,7 @@ pub(super) fn screen(request: &mut Parts) -> Answer<()> {
             return Err(refuse!(InvalidArgument, "{name} is given twice, with different values"));
         }
     }
+    ensure_dates_are_digits(headers, &query)?;
     // It would hold all of a form in memory before it looks at the signature.
     let is_form =
         |it: &HeaderValue| it.as_bytes().to_ascii_lowercase().starts_with(b"multipart/form-data");
@@ -103,6 +104,25 @@ fn ensure_signed(headers: &HeaderMap, query: &[(String, String)]) -> Answer<()> 
         }
     }
     Ok(())
+}
+
+/// `s3s` panics on a date of SigV4 that has a sign, such as a hyphen, in the place of a digit.
+fn ensure_dates_are_digits(headers: &HeaderMap, query: &[(String, String)]) -> Answer<()> {
+    let in_headers =
+        |name| headers.get_all(name).iter().flat_map(|it| str::from_utf8(it.as_bytes()));
+    let in_query = |name| query.iter().filter(move |it| it.0 == name).map(|it| &*it.1);
+    let scopes = in_headers("authorization").flat_map(|it| it.split("Credential=").skip(1));
+    let scopes = Vec::from_iter(scopes.chain(in_query("X-Amz-Credential")));
+    let days = scopes.iter().filter_map(|scope| scope.split('/').nth(1));
+    let times = in_headers("x-amz-date").filter(|_| !scopes.is_empty());
+    let mut dates = days.chain(times).chain(in_query("X-Amz-Date"));
+    match dates.find(|date| !date.bytes().all(|it| it.is_ascii_alphanumeric())) {
+        Some(date) => Err(refuse!(
+            InvalidRequest,
+            "{date:?} is no date of SigV4: write a time as 20270131T235900Z, and a credential's day as 20270131"
+        )),
+        None => Ok(()),
+    }
 }
 
 /// SigV2 signs no body, so one header that somebody has seen would write anything to its key for ever.

@@ -226,7 +226,9 @@ fn document(top: &str, Item { path, link, after }: &Item, state: State) -> Tanti
         State::Unsearched(kind) => document.add_u64(UNSEARCHED, kind as u64),
         State::TooLong => unread(&mut document, "it is too long"),
         State::Read { format, bytes, chunks } => {
-            let Words { shown, joined, doubt, unsure } = format.words(&bytes);
+            let failed = || Words { doubt: Some("its parser has failed"), ..Words::default() };
+            let Words { shown, joined, doubt, unsure } =
+                crate::panics::contain(|| format.words(&bytes)).unwrap_or_else(failed);
             if joined.text != shown.text {
                 document.add_text(JOINED, joined.text);
             }

@@ -10,6 +10,7 @@ mod kept;
 mod mirrors;
 mod names;
 mod pages;
+mod panics;
 mod read_ahead;
 mod resuming;
 mod search;

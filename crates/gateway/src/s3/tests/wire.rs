@@ -71,3 +71,22 @@ fn a_request_by_sig_v2_is_taken_for_15_minutes() {
         }
     }
 }
+
+#[test]
+fn a_date_with_hyphens_is_refused_before_the_library_can_panic_on_it() {
+    for (day, time, is_taken) in [
+        ("20270131", "20270131T235900Z", true),
+        ("27-01-31", "20270131T235900Z", false),
+        ("20270131", "2027-01-31T23:59", false),
+    ] {
+        let scope = format!("Credential=a/{day}/any/s3/aws4_request");
+        let signed = format!("AWS4-HMAC-SHA256 {scope}, SignedHeaders=x-amz-date, Signature=0");
+        for request in [
+            Request::get("/a/b").header("authorization", signed).header("x-amz-date", time),
+            Request::get(format!("/a/b?X-Amz-{scope}&X-Amz-Date={time}")),
+        ] {
+            let mut request = request.body(()).unwrap().into_parts().0;
+            assert_eq!(screen::screen(&mut request).is_ok(), is_taken, "{request:?}");
+        }
+    }
+}

@@ -30,6 +30,7 @@ pub(super) enum Format {
     Json,
 }
 
+#[derive(Default)]
 pub(super) struct Words {
     pub shown: Reading,
     pub joined: Reading,
