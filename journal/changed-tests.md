@@ -966,3 +966,5 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `a_listed_record_spares_although_it_lies_inside_but_adopted_pieces_of_a_file_do_not`, and the script of adopted parts | Pieces no longer spare from the withdrawal of their file's folder either, and are named. The script's case is `the_adopted_parts_of_an_upload_spare_from_a_purge_and_not_from_the_files_withdrawal`. | not yet |
 | `the_stewards_folder_is_synced_after_each_file_that_is_replaced` | One rename fewer, as an offline change of key notes no doubt in `withdrawals.json`. Each must still be synced. | not yet |
 | `no_history_of_takedowns_costs_another_record_a_byte_or_lifts_a_withdrawal` | Stricter: 60 steps and not 40, with undone and forgotten purges, and records that no search finds. | not yet |
+| The gateway's `tests/resuming.rs`, and `rclone_cannot_resume_a_file_that_has_lately_been_replaced` | They tested what was remembered of each address. Their successors test the one rule for four programs, and against a model. Each part that was refused still is, and no `HEAD` lifts a refusal. A withdrawn version's refusal was an expected failure, and is now asserted as the rule. | not yet |
+| `a_download_without_a_number_is_resumed_without_a_validator`, `downloads_are_offered_by_number_and_wget_is_sent_there` | The first is still expected to fail, but only over a day after the correction. wget is no longer redirected, as its resume is refused. | not yet |

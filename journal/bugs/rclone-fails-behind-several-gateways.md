@@ -1,5 +1,7 @@
 # rclone fails behind several gateways
 
+**Ended in 0.6.0 by [one rule for ranges](../ranges.md):** every gateway now refuses these parts, and rclone mirrors through S3. The rest is history.
+
 **Fixed.** Found by an independent test of the mends.
 
 **How it showed.** Behind several gateways, rclone gets 412 for a large file of a name that has had over 64 versions in a day.

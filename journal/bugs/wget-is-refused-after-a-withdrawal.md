@@ -1,5 +1,7 @@
 # `wget -c` is refused an unchanged file after a withdrawal
 
+**A stated limit since 0.6.0.** By [the rule for ranges](../ranges.md), a file that may have been replaced gives no later parts for a day, and the refusal names the URL that does. No gateway can tell what a withdrawn version had. The rest is history.
+
 **Fixed where the gateway has seen the file.** An independent test of the clients found it, in our own guard against [joined versions](mirrors-and-resumed-downloads.md).
 
 **How it showed.** A download was stopped, and the version that it began in was withdrawn. `wget -c` then got 412, although the file had never changed.

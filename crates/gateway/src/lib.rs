@@ -11,6 +11,7 @@
 mod backlog;
 mod budget;
 mod cache;
+mod conditions;
 mod config;
 mod connections;
 mod content;

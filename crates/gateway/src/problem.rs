@@ -26,9 +26,10 @@ pub(crate) enum Problem {
     #[error("what is here now does not have the tag in If-Match: fetch all of it again")]
     Changed,
     #[error(
-        "this file has lately been replaced: fetch all of it again, or use its version's number"
+        "this file may have been replaced within the last day, so a part could be joined to another version: \
+         fetch all of it again, or read its parts at {0}"
     )]
-    Replaced,
+    Replaced(String),
     #[error("an upload in HTTP/1.0 needs the header Content-Length")]
     NoLength,
     #[error(
@@ -91,7 +92,7 @@ impl Problem {
             Self::Denied | Self::Client(Error::TakenDown(_) | Error::SharesTakenDown(_)) => {
                 StatusCode::UNAVAILABLE_FOR_LEGAL_REASONS
             }
-            Self::Changed | Self::Replaced => StatusCode::PRECONDITION_FAILED,
+            Self::Changed | Self::Replaced(_) => StatusCode::PRECONDITION_FAILED,
             Self::Panicked => StatusCode::INTERNAL_SERVER_ERROR,
             Self::NoLength => StatusCode::LENGTH_REQUIRED,
             Self::Token => StatusCode::UNAUTHORIZED,

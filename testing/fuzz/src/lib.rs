@@ -29,7 +29,7 @@ mod private {
     pub mod link;
     #[path = "client/src/manifest.rs"]
     pub mod manifest;
-    #[path = "gateway/src/content/range.rs"]
+    #[path = "gateway/src/conditions/range.rs"]
     pub mod range;
     #[path = "client/src/reference.rs"]
     pub mod reference;

@@ -28,13 +28,8 @@ fn is_from(request: &HeaderMap, program: &str) -> bool {
     text(request, header::USER_AGENT).is_some_and(|agent| agent.starts_with(program))
 }
 
-/// wget resumes a cut download by itself, with no validator, at the URL that it was last sent to.
 pub(super) fn is_wget(request: &HeaderMap) -> bool {
     is_from(request, "Wget/1.")
-}
-
-pub(super) fn is_curl(request: &HeaderMap) -> bool {
-    is_from(request, "curl/")
 }
 
 /// rclone asks `HEAD` of each file in a listing, and silently leaves out those for which that fails.

@@ -16,9 +16,7 @@ mod mirrors;
 mod misses;
 mod plain;
 mod popularity;
-mod range;
 mod replaced;
-mod resuming;
 mod zip;
 
 use std::ops::Range;
@@ -34,7 +32,9 @@ use axum::routing::get;
 use axum::{Extension, Router};
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, TryStreamExt};
-use sectionstore_client::{Error, FileLink, FolderLink, Link, Reader, Reference, Root};
+use sectionstore_client::{
+    CollectionVersion, Error, FileLink, FolderLink, Link, Reader, Reference, Root,
+};
 use sectionstore_protocol::{Hash, io};
 use tokio::time::{Instant, timeout};
 use tracing::warn;
@@ -53,7 +53,8 @@ use self::mirrors::Listed;
 use self::misses::Misses;
 pub(crate) use self::plain::stream;
 use self::popularity::Popularity;
-use self::resuming::Resuming;
+use self::replaced::Replacements;
+use crate::conditions::{Validators, Verdict, unbound_range};
 use crate::deny::{Admitted, unless_withdrawn};
 use crate::gzip::{self, Gzip};
 use crate::html;
@@ -71,6 +72,10 @@ const HEADERS_WITHIN: Duration = Duration::from_secs(20);
 const SNIFF_WITHIN: Duration = Duration::from_secs(1);
 /// A text that begins in ASCII is searched for its encoding until its request is this old.
 const LABEL_WITHIN: Duration = Duration::from_secs(5);
+/// Only a later part of a file waits for longer to hear whether the file has been replaced.
+const HISTORY_WITHIN: Duration = Duration::from_secs(1);
+/// Players begin with these, and go on at the URL that they are sent to.
+const OPENING_RANGES: [&str; 2] = ["bytes=0-", "bytes=0-1"];
 /// Decoding a page of a folder costs several times as much as sending a small file.
 pub(crate) const DECODED_PAGES: usize = 256;
 /// Of a file. A table that grows to hold them is built three times.
@@ -89,7 +94,7 @@ struct Content {
     sizes: Sizes,
     misses: Arc<Misses>,
     popularity: Popularity,
-    resuming: Resuming,
+    replacements: Replacements,
     listed: Arc<Listed>,
 }
 
@@ -112,7 +117,7 @@ pub(crate) fn router(shared: &Shared, collection: Option<Root>) -> Router {
         sizes: Sizes::new(),
         misses: Arc::new(Misses::new()),
         popularity: Popularity::new(),
-        resuming: Resuming::new(),
+        replacements: Replacements::new(),
         listed: Arc::new(Listed::new()),
     }))
 }
@@ -167,11 +172,33 @@ impl Content {
             admitted => admitted?.link,
         };
         drop(lease);
-        if let Some(version) = version.filter(|_| Resuming::concerns(request, &link)) {
-            let reader = unless_withdrawn(&self.reader, deny.takedowns());
-            self.resuming.check(request, (&reader, &version), (&place.path, &link)).await?;
+        if let (Some(version), Link::File(_)) = (&version, &link) {
+            self.refuse_later_part(request, version, (&place.path, &link)).await?;
         }
         Ok(is_mirror && matches!(link, Link::Folder(_)))
+    }
+
+    async fn is_replaced(
+        &self,
+        newest: &CollectionVersion,
+        file: (&str, &Link),
+    ) -> Result<bool, Error> {
+        let reader = unless_withdrawn(&self.reader, self.shared.deny.takedowns());
+        Box::pin(self.replacements.has_any(&reader, newest, file)).await
+    }
+
+    /// Fails if `request` asks for a part that may be meant to continue another file than this one.
+    async fn refuse_later_part(
+        &self,
+        request: &Parts,
+        newest: &CollectionVersion,
+        file: (&str, &Link),
+    ) -> Result<(), Problem> {
+        let is_later = unbound_part(request).is_some_and(|it| !OPENING_RANGES.contains(&it));
+        match is_later && self.is_replaced(newest, file).await? {
+            true => Err(Problem::Replaced(url(&Reference::new(newest.root(), file.0).url()))),
+            false => Ok(()),
+        }
     }
 
     async fn answer(&self, whole_path: &str, request: &Parts) -> Result<Response, Problem> {
@@ -221,20 +248,6 @@ impl Content {
         }
         let headers = &request.headers;
         let numbered = newest.map(|version| Reference::new(version.root(), &asked.path));
-        let resumable = newest.filter(|_| Resuming::concerns(request, &link));
-        if let Some(newest) = resumable {
-            let reader = unless_withdrawn(&self.reader, deny.takedowns());
-            Box::pin(self.resuming.check(request, (&reader, newest), (&place.path, &link))).await?;
-        }
-        if let (Some(numbered), Link::File(_)) = (&numbered, &link)
-            && mirrors::is_wget(headers)
-        {
-            return Ok(redirect(
-                numbered,
-                request,
-                "a download that is resumed must stay in one version",
-            ));
-        }
         if matches!(link, Link::Folder(_))
             && mirrors::is_rclone(headers)
             && !request.uri.path().ends_with('/')
@@ -242,12 +255,24 @@ impl Content {
         {
             return mirrors::folder_for_rclone(&asked, &request.method);
         }
-        let response =
-            self.record(request, admitted, &place, (whole_path, numbered), began).await?;
-        Ok(match resumable.filter(|_| request.method == Method::GET) {
-            Some(_) => self.resuming.note_sent(request, &link, response),
-            None => response,
-        })
+        let record = self.record(request, admitted, &place, (whole_path, numbered.clone()), began);
+        let (Some(newest), Some(numbered), Link::File(_)) = (newest, &numbered, &link) else {
+            return record.await;
+        };
+        let file = (&*place.path, &link);
+        self.refuse_later_part(request, newest, file).await?;
+        let gives_parts = timeout(HISTORY_WITHIN, self.is_replaced(newest, file));
+        let gives_parts = gives_parts.map(|it| matches!(it, Ok(Ok(false)))).shared();
+        if unbound_part(request).is_some_and(|it| OPENING_RANGES.contains(&it))
+            && !gives_parts.clone().await
+        {
+            return Ok(redirect(numbered, request, "a file's parts must come from one version"));
+        }
+        let (mut response, gives_parts) = tokio::try_join!(record, gives_parts.map(Ok))?;
+        if !gives_parts {
+            response.headers_mut().remove(header::ACCEPT_RANGES);
+        }
+        Ok(response)
     }
 
     /// A file's bytes or a folder's listing. If the request's name has no number, `numbered` has it.
@@ -264,7 +289,9 @@ impl Content {
             .then(|| (ListingFormat::accepted(headers).mime(), Gzip::accepted(headers).is_some()));
         let etag = format!("\"{:.32}\"", Hash::of("etag", &(&link, format)));
         let is_tagged = matches!(link, Link::File(_)) || deny.is_empty();
-        if !is_as_demanded(headers, is_tagged.then_some(&*etag)) {
+        let validators = Validators { tag: is_tagged.then_some(&etag), date: None };
+        let verdict = validators.judge(headers, "");
+        if verdict == Verdict::Failed {
             return Err(Problem::Changed);
         }
         let mut response = match &link {
@@ -274,18 +301,20 @@ impl Content {
                     self.folder(folder, admitted, (whole_path, numbered.as_ref()), request).await?;
                 return Ok(([(header::CACHE_CONTROL, "no-store")], listing).into_response());
             }
-            _ if has_tag(&request.headers, &etag) => StatusCode::NOT_MODIFIED.into_response(),
+            _ if verdict == Verdict::Has => StatusCode::NOT_MODIFIED.into_response(),
             Link::File(file) if request.method == Method::HEAD && mirrors::is_rclone(headers) => {
                 let known = ([(header::CONTENT_LENGTH, file.bytes())], mirrors::any_type());
                 (known, mirrors::date_for_rclone(file, headers), ()).into_response()
             }
-            Link::File(file) => self.file(file, &admitted, place, &etag, request, began).await?,
+            Link::File(file) => {
+                self.file(file, &admitted, place, validators, request, began).await?
+            }
             Link::Folder(folder) => {
                 self.folder(folder, admitted, (whole_path, numbered.as_ref()), request).await?
             }
         };
         // Only a fetch shows that there is a record for this to match.
-        if has_tag(&request.headers, "*") {
+        if verdict == Verdict::WantsNone {
             response = StatusCode::NOT_MODIFIED.into_response();
         }
         let lifetime = match (&numbered, &link) {
@@ -316,18 +345,15 @@ impl Content {
         file: &FileLink,
         admitted: &Admitted,
         place: &Location,
-        etag: &str,
+        validators: Validators<'_>,
         request: &Parts,
         began: Instant,
     ) -> Result<Response, Problem> {
         let path = &place.path;
-        let asked = text(&request.headers, header::RANGE)
-            .filter(|_| request.method == Method::GET)
-            .filter(|_| text(&request.headers, header::IF_RANGE).is_none_or(|tag| tag == etag));
-        let part = asked.map_or(Ok(None), |asked| range::select(asked, file.bytes()))?;
+        let head = request.method == Method::HEAD;
+        let part = if head { None } else { validators.part(&request.headers, file.bytes())? };
         let Range { start, end } = part.clone().unwrap_or(0..file.bytes());
         // A HEAD fetches just enough to get the status and type that a GET would.
-        let head = request.method == Method::HEAD;
         let fetched = start..if head { end.min(start.saturating_add(SNIFF_BYTES)) } else { end };
         let lease = self.shared.budget.lease(0).await?;
         admitted.check_around(file, start).await?;
@@ -489,17 +515,8 @@ fn source(request: &Parts) -> io::Source {
     request.extensions.get().copied().unwrap_or(io::Source::of(None))
 }
 
-/// Whether `If-Match` allows an answer with this tag, or with none. A weak tag matches nothing.
-fn is_as_demanded(headers: &HeaderMap, etag: Option<&str>) -> bool {
-    let lists = headers.get_all(header::IF_MATCH).iter().filter_map(|list| list.to_str().ok());
-    let mut tags = lists.flat_map(|list| list.split(',')).map(str::trim);
-    !headers.contains_key(header::IF_MATCH) || tags.any(|tag| tag == "*" || Some(tag) == etag)
-}
-
-fn has_tag(headers: &HeaderMap, etag: &str) -> bool {
-    let lists = headers.get_all(header::IF_NONE_MATCH).iter().filter_map(|list| list.to_str().ok());
-    let mut tags = lists.flat_map(|list| list.split(',')).map(str::trim);
-    tags.any(|tag| tag.trim_start_matches("W/") == etag)
+fn unbound_part(request: &Parts) -> Option<&str> {
+    unbound_range(&request.headers).filter(|_| request.method == Method::GET)
 }
 
 fn text(headers: &HeaderMap, name: HeaderName) -> Option<&str> {

@@ -175,8 +175,11 @@ impl Change {
             let other = || refuse!(NoSuchUpload, "this upload has been completed with other parts");
             return (new.etag == made.etag).then_some(Some(old)).ok_or_else(other);
         }
-        let matches = |condition| record.as_ref().is_some_and(|record| record.matches(condition));
-        if !self.if_match.iter().all(matches) || self.if_none_match.iter().any(matches) {
+        let matches =
+            |it, takes_weak| record.as_ref().is_some_and(|own| own.matches(it, takes_weak));
+        if !self.if_match.iter().all(|it| matches(it, false))
+            || self.if_none_match.iter().any(|it| matches(it, true))
+        {
             return Err(refuse!(
                 PreconditionFailed,
                 "{path:?} is not as the request's condition demands"

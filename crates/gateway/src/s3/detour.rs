@@ -42,11 +42,11 @@ impl S3Route for Detour {
         let pairs = uri.query().unwrap_or_default().split('&');
         let is_shown = |pair: &&str| !HIDDEN_PAIRS.iter().any(|start| pair.starts_with(start));
         let query = Vec::from_iter(pairs.filter(is_shown)).join("&");
-        let plain = Request::builder().method(method).uri(format!("{}?{query}", uri.path()));
+        let plain = Request::builder().method(&method).uri(format!("{}?{query}", uri.path()));
         let unparsed = || refuse!(InvalidRequest, "the request cannot be parsed");
         let mut plain = plain.body(input).map_err(|_| unparsed())?;
 
-        let shown = headers.iter().filter(|(name, _)| !is_hidden(name));
+        let shown = headers.iter().filter(|(name, _)| !is_hidden(name, &method));
         *plain.headers_mut() = shown.map(|(name, value)| (name.clone(), value.clone())).collect();
         if let Some((_, rest)) = odd_source(&headers) {
             let source = HeaderValue::try_from(format!("stand-in{rest}"));
@@ -60,8 +60,12 @@ impl S3Route for Detour {
     }
 }
 
-fn is_hidden(name: &HeaderName) -> bool {
-    name == header::AUTHORIZATION || object::is_kept(name)
+fn is_hidden(name: &HeaderName, method: &Method) -> bool {
+    let is_a_reads = name == header::RANGE || name.as_str().starts_with("if-");
+    name == header::AUTHORIZATION
+        || object::is_kept(name)
+        || is_a_reads && method.is_safe()
+        || name.as_str().starts_with("x-amz-copy-source-if-")
 }
 
 /// The name in a copy's only source, if `s3s` would refuse it, and what follows that.

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::checksum::Checksum;
 use super::refusal::{Answer, refuse};
+use crate::conditions::{Date, Validators};
 
 /// The headers that are kept with an object, beside its metadata.
 const KEPT: [HeaderName; 6] = [
@@ -134,13 +135,16 @@ impl Record {
         Ok(attributes.get(path, link).await?.and_then(|row| codec::decode(&row).ok()))
     }
 
-    pub fn matches(&self, condition: &ETagCondition) -> bool {
-        condition.as_etag().is_none_or(|etag| etag.value() == self.etag)
+    /// Whether a write's condition names it. Only `If-None-Match` takes a weak tag for that.
+    pub fn matches(&self, condition: &ETagCondition, takes_weak: bool) -> bool {
+        let is_own =
+            |tag: &ETag| tag.value() == self.etag && (takes_weak || tag.as_strong().is_some());
+        condition.as_etag().is_none_or(is_own)
     }
 
-    /// Whether whoever has read the key at `date`, or with that date, has these bytes. A header has whole seconds.
-    pub fn is_unchanged_since(&self, date: Duration) -> bool {
-        self.time / 1000 + u64::from(self.shares_its_second) <= date.as_secs()
+    pub fn validators(&self) -> Validators<'_> {
+        let date = Date { second: self.time / 1000, is_shared: self.shares_its_second };
+        Validators { tag: Some(&self.etag), date: Some(date) }
     }
 
     pub fn e_tag(&self) -> Option<ETag> {

@@ -1,11 +1,10 @@
 //! `GetObject` and `HeadObject`.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
 
 use axum::body::Body;
-use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header};
-use s3s::dto::{GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput, Range};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, Uri, header};
+use s3s::dto::{GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput};
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Response, S3Result};
 use sectionstore_client::Link;
 use sectionstore_protocol::io::Source;
@@ -14,49 +13,9 @@ use super::Store;
 use super::checksum::Checksum;
 use super::object::{self, Record, timestamp};
 use super::refusal::{Answer, Refusal, refuse};
+use crate::conditions::Verdict;
 use crate::content::{self, media};
 use crate::deny::Admitted;
-
-/// The four conditions of a read, whose headers' names begin with `prefix`.
-pub(super) struct Conditions<'a> {
-    pub headers: &'a HeaderMap,
-    pub prefix: &'a str,
-}
-
-impl Conditions<'_> {
-    /// Fails unless the object is the one that is demanded. False if the asker has it already.
-    pub fn is_news(&self, record: &Record) -> Answer<bool> {
-        let text = |name| {
-            let value = self.headers.get(format!("{}if-{name}", self.prefix));
-            value.map(|value| value.to_str().unwrap_or_default())
-        };
-        let is_own = |tag: &str| {
-            ["*", &record.etag].contains(&tag.trim().trim_start_matches("W/").trim_matches('"'))
-        };
-        let matches = |name| text(name).map(|list| list.split(',').any(is_own));
-        let is_older = |name| {
-            let date = httpdate::parse_http_date(text(name)?).ok()?;
-            Some(record.is_unchanged_since(date.duration_since(SystemTime::UNIX_EPOCH).ok()?))
-        };
-        if matches("match").or(is_older("unmodified-since")) == Some(false) {
-            return Err(refuse!(
-                PreconditionFailed,
-                "the object is not as the request's condition demands"
-            ));
-        }
-        Ok(matches("none-match").or(is_older("modified-since")) != Some(true))
-    }
-}
-
-/// False if a range is to continue another object than this one, by `If-Range`.
-pub(super) fn has_the_rest(request: &HeaderMap, record: &Record) -> bool {
-    request.get(header::IF_RANGE).map(|it| it.to_str().unwrap_or_default()).is_none_or(|text| {
-        let date = httpdate::parse_http_date(text).ok();
-        let date = date.and_then(|date| date.duration_since(SystemTime::UNIX_EPOCH).ok());
-        text.trim_matches('"') == record.etag
-            || date == Some(Duration::from_secs(record.time / 1000)) && !record.shares_its_second
-    })
-}
 
 /// To S3's programs, a bucket has no versions.
 pub(super) fn only_newest(version: Option<&str>) -> Answer<()> {
@@ -81,7 +40,7 @@ impl Store {
     async fn find<T: Sync>(
         self: &Arc<Self>,
         (bucket, key): (&str, &str),
-        (asked, part): (Option<Range>, Option<i32>),
+        part: Option<i32>,
         S3Request { headers: request, method, uri, .. }: &S3Request<T>,
     ) -> S3Result<Found> {
         let _lease = self.shared.budget.lease(0).await.map_err(Refusal::from)?;
@@ -91,46 +50,20 @@ impl Store {
                 refuse!(InvalidPart, "a finished object is one part: ask for a range").into()
             );
         }
-        let mut headers = HeaderMap::new();
-        if !(Conditions { headers: request, prefix: "" }).is_news(&record)? {
-            headers.extend(
-                HeaderValue::try_from(format!("\"{}\"", record.etag)).map(|it| (header::ETAG, it)),
-            );
-            let mut unchanged = S3Error::new(S3ErrorCode::NotModified);
-            unchanged.set_headers(headers);
-            return Err(unchanged);
+        let mut headers = served_with(key, &record, uri)?;
+        match record.validators().judge(request, "") {
+            Verdict::Send => {}
+            Verdict::Has | Verdict::WantsNone => return Err(unchanged(&record, &headers)),
+            Verdict::Failed => return Err(unmet().into()),
         }
         let bytes = object::length(&admitted.link);
-        let range = asked.filter(|_| has_the_rest(request, &record)).map(|asked| {
-            let range = asked.check(bytes).ok().filter(|range| !range.is_empty());
-            range.ok_or_else(|| refuse!(InvalidRange, "the object has only {bytes} bytes"))
-        });
-        let range = range.transpose()?;
+        let range = record.validators().part(request, bytes).map_err(|_| beyond_the_end(bytes))?;
         let content_range =
             range.as_ref().map(|it| format!("bytes {}-{}/{bytes}", it.start, it.end - 1));
-        let mime = media::by_name(key).unwrap_or("application/octet-stream");
-        headers.insert(header::CONTENT_TYPE, HeaderValue::from_static(mime));
         headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
         let (asker, file) = ((request, method == Method::HEAD), (&admitted.reader, &admitted.link));
         if let Some((name, md5)) = self.md5_header(asker, file, &record).await? {
-            headers.insert(name, md5);
-        }
-        // Any publisher can write a record, and must not get to set just any header.
-        for (name, value) in &record.headers {
-            if let (Ok(name), Ok(value)) =
-                (HeaderName::try_from(name), HeaderValue::from_bytes(value))
-                && object::is_kept(&name)
-            {
-                headers.insert(name, value);
-            }
-        }
-        for (name, value) in super::screen::query(uri)? {
-            if let Some(Ok(name)) = name.strip_prefix("response-").map(HeaderName::try_from) {
-                let value = HeaderValue::try_from(value).map_err(|_| {
-                    refuse!(InvalidArgument, "response-{name} has a control character")
-                })?;
-                headers.insert(name, value);
-            }
+            headers.entry(name).or_insert(md5);
         }
         if range.is_none() && request.contains_key("x-amz-checksum-mode") {
             headers.extend(Checksum::headers(record.checksum.as_ref()));
@@ -147,10 +80,10 @@ impl Store {
         request: S3Request<GetObjectInput>,
     ) -> S3Result<S3Response<GetObjectOutput>> {
         let due = tokio::time::Instant::now() + super::api::READ_WITHIN;
-        let GetObjectInput { bucket, key, range, part_number, version_id, .. } = &request.input;
+        let GetObjectInput { bucket, key, part_number, version_id, .. } = &request.input;
         only_newest(version_id.as_deref())?;
         let Found { admitted, record, range, content_range, headers } =
-            self.find((bucket, key), (*range, *part_number), &request).await?;
+            self.find((bucket, key), *part_number, &request).await?;
         let source = request.extensions.get().copied().unwrap_or(Source::of(None));
         let body = match &admitted.link {
             Link::File(file) => {
@@ -175,10 +108,10 @@ impl Store {
         self: &Arc<Self>,
         request: S3Request<HeadObjectInput>,
     ) -> S3Result<S3Response<HeadObjectOutput>> {
-        let HeadObjectInput { bucket, key, range, part_number, version_id, .. } = &request.input;
+        let HeadObjectInput { bucket, key, part_number, version_id, .. } = &request.input;
         only_newest(version_id.as_deref())?;
         let Found { record, range, content_range, headers, .. } =
-            self.find((bucket, key), (*range, *part_number), &request).await?;
+            self.find((bucket, key), *part_number, &request).await?;
         let status = content_range.is_some().then_some(StatusCode::PARTIAL_CONTENT);
         let output = HeadObjectOutput {
             content_length: (range.end - range.start).try_into().ok(),
@@ -189,4 +122,55 @@ impl Store {
         };
         Ok(S3Response { status, ..S3Response::with_headers(output, headers) })
     }
+}
+
+/// The headers that were stored with an object, and those that the query asks for.
+fn served_with(key: &str, record: &Record, uri: &Uri) -> Answer<HeaderMap> {
+    let mut headers = HeaderMap::new();
+    let mime = media::by_name(key).unwrap_or("application/octet-stream");
+    headers.insert(header::CONTENT_TYPE, HeaderValue::from_static(mime));
+    // Any publisher can write a record, and must not get to set just any header.
+    for (name, value) in &record.headers {
+        if let (Ok(name), Ok(value)) = (HeaderName::try_from(name), HeaderValue::from_bytes(value))
+            && object::is_kept(&name)
+        {
+            headers.insert(name, value);
+        }
+    }
+    for (name, value) in super::screen::query(uri)? {
+        if let Some(Ok(name)) = name.strip_prefix("response-").map(HeaderName::try_from) {
+            let value = HeaderValue::try_from(value)
+                .map_err(|_| refuse!(InvalidArgument, "response-{name} has a control character"))?;
+            headers.insert(name, value);
+        }
+    }
+    Ok(headers)
+}
+
+pub(super) fn unmet() -> Refusal {
+    refuse!(PreconditionFailed, "the object is not as the request's condition demands")
+}
+
+/// A cache takes these headers for those of its copy.
+fn unchanged(record: &Record, served_with: &HeaderMap) -> S3Error {
+    let mut headers = HeaderMap::new();
+    for name in [header::CACHE_CONTROL, header::EXPIRES] {
+        headers.extend(served_with.get(&name).map(|value| (name, value.clone())));
+    }
+    let tag = HeaderValue::try_from(format!("\"{}\"", record.etag));
+    headers.extend(tag.map(|it| (header::ETAG, it)));
+    let mut unchanged = S3Error::new(S3ErrorCode::NotModified);
+    unchanged.set_headers(headers);
+    unchanged
+}
+
+fn beyond_the_end(bytes: u64) -> S3Error {
+    let mut refusal = S3Error::from(refuse!(InvalidRange, "the object has only {bytes} bytes"));
+    let range = HeaderValue::try_from(format!("bytes */{bytes}")).expect("digits fit a header");
+    let xml = HeaderValue::from_static("application/xml");
+    refusal.set_headers(HeaderMap::from_iter([
+        (header::CONTENT_RANGE, range),
+        (header::CONTENT_TYPE, xml),
+    ]));
+    refusal
 }

@@ -14,8 +14,9 @@ use super::checksum::{Algorithm, Checksum, fields};
 use super::commit::Writer;
 use super::intake::{self, Claims, WINDOW_CHUNKS};
 use super::object::{self, Key, Record, timestamp};
-use super::read::{Conditions, only_newest};
+use super::read::{only_newest, unmet};
 use super::refusal::{Answer, Refusal, refuse};
+use crate::conditions::Verdict;
 use crate::deny::Admitted;
 
 /// How often a change of metadata begins anew, when the key's bytes have changed under it.
@@ -133,10 +134,11 @@ impl Store {
         };
         only_newest(version_id.as_deref())?;
         let (admitted, record) = self.snapshot(bucket).await?.object(key).await?;
-        if !(Conditions { headers, prefix: "x-amz-copy-source-" }).is_news(&record)? {
-            return Err(refuse!(PreconditionFailed, "the copy's source has not changed"));
+        match record.validators().judge(headers, "x-amz-copy-source-") {
+            Verdict::Send => Ok((admitted, record)),
+            Verdict::Failed => Err(unmet()),
+            _ => Err(refuse!(PreconditionFailed, "the copy's source has not changed")),
         }
-        Ok((admitted, record))
     }
 
     pub(super) async fn delete(

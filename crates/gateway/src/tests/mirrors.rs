@@ -63,49 +63,6 @@ async fn wget_cannot_resume_a_listing() {
 }
 
 #[tokio::test]
-async fn rclone_cannot_resume_a_file_that_has_lately_been_replaced() {
-    let (site, mut last) = (Site::new(0, 64).await, None);
-    for (hours_ago, files) in [
-        (50, &[("fixed", "1884"), ("long-ago", "1884")][..]),
-        (30, &[("fixed", "1884"), ("long-ago", "1885"), ("back", "1884"), ("anew", "1884")]),
-        (2, &[("fixed", "1886"), ("long-ago", "1885"), ("back", "1885")]),
-        (
-            1,
-            &[
-                ("fixed", "1886"),
-                ("long-ago", "1885"),
-                ("new", "1887"),
-                ("back", "1884"),
-                ("anew", "1885"),
-            ],
-        ),
-    ] {
-        let edit =
-            sectionstore_client::Edit::new(&site.memory.reader(), Some(&site.folder(files).await));
-        let time = std::time::UNIX_EPOCH.elapsed().unwrap() - Duration::from_secs(3600 * hours_ago);
-        last = Some(site.decide(site.memory.publish_at("rolls", last.as_ref(), &edit, time)));
-    }
-    for (request, range, status) in [
-        ("GET /c/rolls/fixed", "bytes=2-", 412),
-        ("GET /c/rolls/fixed", "bytes=2-3", 412),
-        ("GET /c/rolls/fixed", "bytes=0-", 206),
-        ("HEAD /c/rolls/fixed", "bytes=0-", 200),
-        ("GET /c/rolls/fixed", "bytes=2-3", 206),
-        ("GET /c/rolls/fixed", "bytes=2-", 206),
-        ("GET /c/rolls/back", "bytes=2-", 412),
-        ("GET /c/rolls/anew", "bytes=2-", 412),
-        ("GET /c/rolls@4/fixed", "bytes=2-", 206),
-        ("GET /c/rolls/long-ago", "bytes=2-", 206),
-        ("GET /c/rolls/new", "bytes=2-", 206),
-    ] {
-        site.decide(last.clone().unwrap());
-        let answer =
-            site.ask(request, &[("user-agent", "rclone/v1.60"), ("range", range)], b"").await;
-        assert_eq!(answer.status(), status, "{request} {range}");
-    }
-}
-
-#[tokio::test]
 async fn rclone_does_not_get_a_listing_as_a_file() {
     let (site, rclone) = (Site::new(0, 64).await, [("user-agent", "rclone/v1.60")]);
     let url = format!("/a/{}/box", site.folder(&[("box/a", "scan")]).await);

@@ -50,29 +50,15 @@ async fn the_newest_version_is_revalidated_and_a_numbered_one_is_immutable() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn downloads_are_offered_by_number_and_wget_is_sent_there() {
+async fn downloads_are_offered_by_number() {
     let site = Site::new(64, 64).await;
     site.publish("maps", &folder(&site, &[("a.tif", "one"), ("a.jpg", "two")]).await);
     let page = text(site.get("/c/maps/a.tif?view", &[]).await).await;
     assert!(page.contains("href=\"/c/maps@1/a.jpg\" download") && !page.contains("/c/maps/a"));
     let wget = [("user-agent", "Wget/1.21.3")];
     assert!(text(site.get("/c/maps/", &wget).await).await.contains("href=\"/c/maps@1/\""));
-    let moved = site.get("/c/maps/a.tif", &wget).await;
-    assert_eq!((moved.status().as_u16(), header(&moved, "location")), (307, "/c/maps@1/a.tif"));
     let viewer = site.get("/c/maps/a.tif", &[("range", "bytes=1-")]).await;
     assert!(viewer.status() == 206 && !viewer.headers().contains_key("last-modified"));
-}
-
-/// `curl -C -` sends the same request as a viewer that seeks, so the gateway cannot refuse it.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "two versions are spliced")]
-async fn a_download_without_a_number_is_resumed_without_a_validator() {
-    let site = Site::new(64, 64).await;
-    site.publish("maps", &folder(&site, &[("a", "1884")]).await);
-    let start = text(site.get("/c/maps/a", &[("range", "bytes=0-1")]).await).await;
-    site.publish("maps", &folder(&site, &[("a", "1905")]).await);
-    let file = start + &text(site.get("/c/maps/a", &[("range", "bytes=2-")]).await).await;
-    assert_ne!(file, "1805", "two versions are spliced");
 }
 
 /// rclone compares lengths and dates, and a date that stands for the content would mislead other programs.

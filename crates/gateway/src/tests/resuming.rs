@@ -1,178 +1,143 @@
-//! Later parts of a file whose URL has no number, for programs that send no validator.
+//! Parts of a file whose URL has no number.
 
 use super::*;
 
-const RCLONE: &str = "rclone/v1.60";
-
 impl Site {
-    /// Makes `files` the next version of `rolls`, with today's date.
-    async fn correct(&self, files: &[(&str, &[u8])]) {
+    /// Makes `files` the next version of `rolls`, as of so many hours ago.
+    async fn correct(&self, hours_ago: u64, files: &[(&str, &str)]) {
         let link = self.folder(files).await;
         let edit = sectionstore_client::Edit::new(&self.memory.reader(), Some(&link));
         let last = self.decided.lock().unwrap().1.values().next().cloned();
-        let now = std::time::UNIX_EPOCH.elapsed().unwrap();
-        self.decide(self.memory.publish_at("rolls", last.as_ref(), &edit, now));
+        let time = std::time::UNIX_EPOCH.elapsed().unwrap() - Duration::from_secs(3600 * hours_ago);
+        self.decide(self.memory.publish_at("rolls", last.as_ref(), &edit, time));
     }
 
-    async fn part(&self, agent: &str, name: &str, range: &str) -> Response {
-        let headers = [("user-agent", agent), ("range", &format!("bytes={range}"))];
-        self.get(&format!("/c/rolls/{name}"), &headers).await
-    }
-
-    async fn tell_rclone(&self) {
-        assert_eq!(self.ask("HEAD /c/rolls/a", &[("user-agent", RCLONE)], b"").await.status(), 200);
+    async fn part(&self, path: &str, range: &str) -> Response {
+        self.get(&format!("/c/rolls/{path}"), &[("range", &format!("bytes={range}"))]).await
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn all_of_a_days_versions_are_looked_at_and_only_once() {
+async fn a_file_that_was_replaced_within_a_day_gives_parts_only_by_number_or_validator() {
+    let site = Site::new(0, 64).await;
+    site.correct(50, &[("fixed", "1884"), ("long-ago", "1884")]).await;
+    site.correct(30, &[("fixed", "1884"), ("long-ago", "1885")]).await;
+    site.correct(23, &[("fixed", "1905"), ("long-ago", "1885"), ("new", "1887")]).await;
+    for agent in ["curl/7.88.1", "Wget/1.21.3", "rclone/v1.60", "Mozilla/5.0"] {
+        for (range, status) in
+            [("0-", 307), ("0-1", 307), ("0-2", 412), ("2-", 412), ("-1", 412), ("4-", 412)]
+        {
+            let headers = [("user-agent", agent), ("range", &format!("bytes={range}"))];
+            assert_eq!(site.get("/c/rolls/fixed", &headers).await.status(), status, "{range}");
+            for path in ["/c/rolls@3/fixed", "/c/rolls/long-ago", "/c/rolls/new"] {
+                let status = if range == "4-" { 416 } else { 206 };
+                assert_eq!(site.get(path, &headers).await.status(), status, "{path} {range}");
+            }
+        }
+    }
+    assert_eq!(header(&site.part("fixed", "0-").await, "location"), "/c/rolls@3/fixed");
+    assert!(text(site.part("fixed", "2-").await).await.ends_with(" /c/rolls@3/fixed\n"));
+    for method in ["GET", "HEAD"] {
+        for (name, has_parts) in [("fixed", false), ("long-ago", true), ("new", true)] {
+            let whole = site.ask(&format!("{method} /c/rolls/{name}"), &[], b"").await;
+            assert_eq!(whole.status(), 200);
+            assert_eq!(whole.headers().contains_key("accept-ranges"), has_parts, "{name}");
+        }
+    }
+    let tag = header(&site.get("/c/rolls/fixed", &[]).await, "etag").to_owned();
+    for (validator, status) in [
+        (("if-range", &*tag), 206),
+        (("if-match", &tag), 206),
+        (("if-range", "\"earlier\""), 200),
+        (("if-match", "*"), 412),
+    ] {
+        let answer = site.get("/c/rolls/fixed", &[("range", "bytes=2-"), validator]).await;
+        assert_eq!(answer.status(), status, "{validator:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_part_is_refused_exactly_if_the_path_has_had_other_bytes() {
+    const PATHS: [&str; 5] = ["a", "b/c", "b/d/e", "b/d/f", "g/h"];
+    for seed in 0..20 {
+        let (site, mut dice) = (Site::new(0, 64).await, fastrand::Rng::with_seed(seed));
+        let (mut now, mut history) = ([Some("1884"); 5], Vec::new());
+        for _ in 0..12 {
+            for _ in 0..dice.usize(..3) {
+                now[dice.usize(..5)] = [None, None, Some("1884"), Some("1905")][dice.usize(..4)];
+            }
+            history.push(now);
+            let files = PATHS.into_iter().zip(now).filter_map(|(path, it)| Some((path, it?)));
+            site.correct(0, &Vec::from_iter(files.chain([("z", "")]))).await;
+            for at in (0..5).filter(|at| now[*at].is_some() && dice.u8(..4) == 0) {
+                let differed = history.iter().any(|then| then[at].is_some() && then[at] != now[at]);
+                let status = site.part(PATHS[at], "2-").await.status();
+                assert_eq!(status, if differed { 412 } else { 206 }, "{at} of {history:?}");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_days_versions_are_read_once_for_all_files() {
     let site = Site::new(0, 64).await;
     for number in 0..200 {
-        site.correct(&[("a", b"1884"), ("back", &[0, u8::from(number == 77)]), ("n", &[number])])
-            .await;
+        let back = if number == 77 { "1905" } else { "1884" };
+        site.correct(0, &[("a", "1884"), ("back", back), ("n", &number.to_string())]).await;
     }
-    assert_eq!(site.part(RCLONE, "back", "1-").await.status(), 412);
-    assert_eq!(text(site.part(RCLONE, "a", "2-").await).await, "84");
-    site.correct(&[("a", b"1884")]).await;
+    assert_eq!(site.part("back", "1-").await.status(), 412);
+    site.correct(0, &[("a", "1884")]).await;
     site.memory.state().reads = 0;
-    assert_eq!(text(site.part(RCLONE, "a", "2-").await).await, "84");
+    assert_eq!(text(site.part("a", "2-").await).await, "84");
     assert!(site.memory.state().reads < 20);
-    site.correct(&[("a", b"1905")]).await;
-    site.correct(&[("a", b"1884")]).await;
-    assert_eq!(site.part(RCLONE, "a", "2-").await.status(), 412);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_part_is_not_continued_in_another_file_although_rclone_has_heard_of_that() {
+async fn a_later_part_of_a_corrected_file_is_not_redirected_while_its_name_is_unconfirmed() {
     let site = Site::new(0, 64).await;
-    site.correct(&[("a", b"1884")]).await;
-    for range in ["0-1", "2-", "0-1"] {
-        body(site.part(RCLONE, "a", range).await).await;
-    }
-    site.correct(&[("a", b"1905")]).await;
-    site.tell_rclone().await;
-    for (range, part) in [("3-", "5"), ("0-1", "19"), ("2-", "05")] {
-        assert_eq!(text(site.part(RCLONE, "a", range).await).await, part, "for another reader");
-    }
-    for range in ["2-", "2-", "1-2"] {
-        assert_eq!(site.part(RCLONE, "a", range).await.status(), 412);
-    }
-    site.tell_rclone().await;
-    assert_eq!(site.part(RCLONE, "a", "2-").await.status(), 206, "it has begun again");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_mirror_fetches_the_parts_of_each_correction_in_any_order() {
-    let site = Site::new(0, 64).await;
-    for file in [b"1884", b"1905", b"1884"] {
-        site.correct(&[("a", file)]).await;
-        site.tell_rclone().await;
-        for (range, at) in [("2-2", 2), ("3-3", 3), ("0-0", 0), ("1-1", 1)] {
-            assert_eq!(body(site.part(RCLONE, "a", range).await).await, [file[at]]);
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn curl_and_wget_do_not_resume_a_cut_download_in_a_corrected_file() {
-    let (site, curl, wget) = (Site::new(0, 64).await, "curl/7.88.1", "Wget/1.21.3");
-    site.correct(&[("a", &vec![1; MIB]), ("whole", b"1884"), ("same", b"1884")]).await;
-    let mut pieces = site.part(curl, "a", "0-").await.into_body().into_data_stream();
-    pieces.next().await.unwrap().unwrap();
-    drop(pieces);
-    body(site.part(curl, "whole", "0-").await).await;
-    site.correct(&[("a", &vec![2; MIB]), ("whole", b"1905"), ("same", b"1884")]).await;
-    for (agent, name, range, status) in [
-        (curl, "a", "100-", 412),
-        (curl, "a", "100-200", 206),
-        (curl, "whole", "2-", 206),
-        (wget, "a", "100-", 412),
-        (wget, "whole", "4-", 307),
-        (wget, "same", "2-", 307),
-        ("Mozilla/5.0", "a", "100-", 206),
-    ] {
-        assert_eq!(site.part(agent, name, range).await.status(), status, "{agent} {name} {range}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn nor_is_a_later_part_of_a_corrected_file_redirected_while_its_name_is_unconfirmed() {
-    let site = Site::new(0, 64).await;
-    site.correct(&[("a", b"1884"), ("same", b"1884")]).await;
-    site.tell_rclone().await;
-    site.correct(&[("a", b"1905"), ("same", b"1884")]).await;
+    site.correct(0, &[("a", "1884"), ("same", "1884")]).await;
+    site.correct(0, &[("a", "1905"), ("same", "1884")]).await;
     sleep(Duration::from_secs(6)).await;
-    for agent in [RCLONE, "Wget/1.21.3"] {
-        assert_eq!(site.part(agent, "a", "2-").await.status(), 412);
-        assert_eq!(site.part(agent, "same", "2-").await.status(), 307);
+    for (name, range, status) in [("a", "2-", 412), ("a", "0-", 307), ("same", "2-", 307)] {
+        assert_eq!(site.part(name, range).await.status(), status);
     }
-    site.ask("HEAD /c/rolls/a", &[("user-agent", RCLONE)], b"").await;
-    assert_eq!(site.part(RCLONE, "a", "2-").await.status(), 307);
 }
 
-/// A reader of `rclone mount` that has the old file open sends the same as a new one.
+#[tokio::test(start_paused = true)]
+async fn a_file_in_a_withdrawn_version_counts_as_replaced_unless_the_gateway_has_seen_it_there() {
+    let (site, first) = (Site::new(0, 64).await, [("a", "1884"), ("b", "1884"), ("c", "1884")]);
+    site.correct(0, &first).await;
+    for name in ["a", "b"] {
+        site.get(&format!("/c/rolls/{name}"), &[]).await;
+    }
+    site.correct(0, &[("a", "1905"), ("b", "1884"), ("c", "1884")]).await;
+    site.withdraw([site.folder(&first).await.top()[0]]);
+    for (name, status) in [("a", 412), ("b", 206), ("c", 412)] {
+        assert_eq!(site.part(name, "2-").await.status(), status, "{name}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_version_that_no_node_gives_stops_only_later_parts() {
+    let (site, first) = (Site::new(0, 64).await, [("a", "1884")]);
+    site.correct(0, &first).await;
+    site.correct(0, &[("a", "1884"), ("b", "")]).await;
+    let page = site.folder(&first).await.top()[0];
+    site.memory.state().unavailable.insert(page);
+    assert_eq!(text(site.get("/c/rolls/a", &[]).await).await, "1884");
+    assert_eq!(site.part("a", "0-").await.status(), 307);
+    assert_eq!(site.part("a", "2-").await.status(), 503);
+    site.memory.state().unavailable.clear();
+    assert_eq!(site.part("a", "2-").await.status(), 206);
+}
+
+/// As at any web server, nothing tells this from a seek.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "two versions are joined")]
-async fn rclone_cannot_seek_into_another_file_after_a_listing() {
+async fn a_download_that_is_resumed_over_a_day_after_a_correction_is_refused() {
     let site = Site::new(0, 64).await;
-    site.correct(&[("a", b"1884")]).await;
-    body(site.part(RCLONE, "a", "0-1").await).await;
-    site.correct(&[("a", b"1905")]).await;
-    site.tell_rclone().await;
-    assert_ne!(text(site.part(RCLONE, "a", "3-").await).await, "5", "two versions are joined");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the part is refused")]
-async fn rclone_gets_a_part_of_a_corrected_file_that_another_gateway_has_told_it_of() {
-    let sites = [Site::new(0, 64).await, Site::new(0, 64).await];
-    for site in &sites {
-        site.correct(&[("a", b"1884")]).await;
-        site.correct(&[("a", b"1905")]).await;
-    }
-    sites[0].tell_rclone().await;
-    assert_eq!(sites[1].part(RCLONE, "a", "2-3").await.status(), 206, "the part is refused");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_head_vouches_for_nothing_once_another_file_has_been_sent() {
-    let site = Site::new(0, 64).await;
-    site.correct(&[("a", b"1884")]).await;
-    site.tell_rclone().await;
-    site.correct(&[("a", b"1905")]).await;
-    body(site.part(RCLONE, "a", "0-").await).await;
-    site.correct(&[("a", b"1884")]).await;
-    assert_eq!(site.part(RCLONE, "a", "2-").await.status(), 412);
-}
-
-impl Site {
-    /// Whether wget may resume a file once the version before the newest is withdrawn.
-    async fn resumes_after_a_withdrawal(&self, name: &str) -> bool {
-        let first = self.folder(&[("a", b"1884"), ("same", b"1884")]).await;
-        self.correct(&[("a", b"1905"), ("same", b"1884")]).await;
-        self.withdraw([first.top()[0]]);
-        match self.part("Wget/1.21.3", name, "2-").await.status().as_u16() {
-            status @ (307 | 412) => status == 307,
-            status => panic!("{status}"),
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn wget_resumes_an_unchanged_file_although_the_version_that_it_began_in_is_withdrawn() {
-    for name in ["a", "same"] {
-        let site = Site::new(0, 64).await;
-        site.correct(&[("a", b"1884"), ("same", b"1884")]).await;
-        site.get(&format!("/c/rolls/{name}"), &[("user-agent", "Wget/1.21.3")]).await;
-        assert_eq!(site.resumes_after_a_withdrawal(name).await, name == "same");
-    }
-}
-
-/// Nobody can tell any more whether that version had another file there.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "it is refused")]
-async fn wget_resumes_an_unchanged_file_at_a_gateway_that_never_saw_it_in_a_withdrawn_version() {
-    let site = Site::new(0, 64).await;
-    site.correct(&[("a", b"1884"), ("same", b"1884")]).await;
-    assert!(site.resumes_after_a_withdrawal("same").await, "it is refused");
+    site.correct(26, &[("a", "1884")]).await;
+    let start = text(site.part("a", "0-1").await).await;
+    site.correct(25, &[("a", "1905")]).await;
+    assert_ne!(start + &text(site.part("a", "2-").await).await, "1805", "two versions are joined");
 }

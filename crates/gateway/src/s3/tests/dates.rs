@@ -265,7 +265,13 @@ async fn a_date_that_two_puts_of_a_file_share_meets_no_condition() {
         let dates = bucket.calendar.at(&bucket.memory.reader(), bucket.versions.last()).await;
         assert_eq!(bucket.time("a").await, time);
         let record = Record { time, shares_its_second: dates.is_shared("a", time), ..record() };
-        let sure = (0..9).find(|it| record.is_unchanged_since(Duration::from_secs(*it)));
+        let sure = (0..9).find(|second| {
+            let date =
+                httpdate::fmt_http_date(SystemTime::UNIX_EPOCH + Duration::from_secs(*second));
+            let headers =
+                HeaderMap::from_iter([(header::IF_MODIFIED_SINCE, date.parse().unwrap())]);
+            record.validators().judge(&headers, "") == Verdict::Has
+        });
         assert_eq!(sure, Some(first_sure));
     }
 }

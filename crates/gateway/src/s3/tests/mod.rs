@@ -14,9 +14,9 @@ use sectionstore_protocol::testing::Cast;
 
 use super::change::{Basis, Change, Draft};
 use super::object::{Headers, Key, Record, timestamp};
-use super::read::Conditions;
 use super::*;
 use crate::{Denial, Denials};
+use crate::conditions::Verdict;
 
 fn record() -> Record {
     Record::new("etag".into(), Headers::new(), None)
@@ -44,7 +44,7 @@ fn an_object_is_unchanged_since_the_whole_second_in_its_header() {
     for (second, is_news) in [(4, true), (5, false)] {
         let date = httpdate::fmt_http_date(SystemTime::UNIX_EPOCH + Duration::from_secs(second));
         let headers = &HeaderMap::from_iter([(header::IF_MODIFIED_SINCE, date.parse().unwrap())]);
-        assert_eq!(Conditions { headers, prefix: "" }.is_news(&record).unwrap(), is_news);
+        assert_eq!(record.validators().judge(headers, "") == Verdict::Send, is_news);
     }
 }
 

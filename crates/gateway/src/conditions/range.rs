@@ -14,7 +14,7 @@ pub(crate) fn select(header: &str, bytes: u64) -> Result<Option<Range<u64>>, Pro
 }
 
 /// The same, but a part beyond the end is an empty one.
-pub(super) fn parse(header: &str, bytes: u64) -> Option<Range<u64>> {
+fn parse(header: &str, bytes: u64) -> Option<Range<u64>> {
     let (_, spec) =
         header.split_once('=').filter(|(unit, _)| unit.eq_ignore_ascii_case("bytes"))?;
     match spec.trim().split_once('-')? {
