@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::console::{Console, note, quoted};
 use crate::{secret, words};
 
+const GRANT: &str = "SECTIONSTORE_GRANT";
 /// Whoever has seen one signed request can try secrets at leisure.
 const LEAST_SECRET_CHARS: usize = 32;
 
@@ -24,7 +25,8 @@ pub struct Pair {
 #[derive(Serialize, Deserialize)]
 struct KeysFile {
     s3: Pair,
-    grant: String,
+    /// None for keys that only read.
+    grant: Option<String>,
     #[serde(default)]
     more_grants: Vec<String>,
 }
@@ -32,8 +34,11 @@ struct KeysFile {
 #[derive(clap::Args)]
 pub struct Make {
     /// A grant for a name, or a file that holds it. Give one for each bucket that the keys write to
-    #[arg(long, env = "SECTIONSTORE_GRANT", hide_env_values = true, required = true)]
+    #[arg(long, env = GRANT, hide_env_values = true, required_unless_present = "read_only")]
     grant: Vec<String>,
+    /// Make keys that read every name, and write to none. They need no grant
+    #[arg(long)]
+    read_only: bool,
     /// The file to write, for `gateway --s3`
     #[arg(short, long, value_name = "FILE")]
     output: PathBuf,
@@ -51,10 +56,18 @@ impl Pair {
 }
 
 impl Make {
-    pub fn run(self, console: Console) -> Result<()> {
+    pub fn run(mut self, console: Console) -> Result<()> {
+        if self.read_only {
+            // The staff keep one in the environment.
+            self.grant.retain(|grant| std::env::var(GRANT).as_ref() != Ok(grant));
+            ensure!(
+                self.grant.is_empty(),
+                "keys with a grant can write: leave out --grant or --read-only"
+            );
+        }
         let grants = for_buckets(self.grant.iter().map(|grant| words::parse("grant", grant)))?;
         let mut grants = grants.iter().map(Grant::to_string);
-        let grant = grants.next().context("give a --grant")?;
+        let grant = grants.next();
         let file = KeysFile { s3: Pair::new()?, grant, more_grants: grants.collect() };
         secret::create(&self.output, &serde_json::to_string_pretty(&file)?)?;
         let Pair { access_key, secret_key } = &file.s3;
@@ -62,10 +75,11 @@ impl Make {
             &file.s3,
             format_args!("AWS_ACCESS_KEY_ID={access_key}\nAWS_SECRET_ACCESS_KEY={secret_key}"),
         )?;
-        note(format_args!(
-            "Start each gateway with --s3 {}. All that these keys write is public.",
-            quoted(&self.output)
-        ));
+        let remark = match self.read_only {
+            true => "These keys only read, so anyone may have them.",
+            false => "All that these keys write is public.",
+        };
+        note(format_args!("Start each gateway with --s3 {}. {remark}", quoted(&self.output)));
         Ok(())
     }
 }
@@ -98,8 +112,7 @@ fn read(path: &Path, network: &Network) -> Result<S3Key> {
         secret_key.len() >= LEAST_SECRET_CHARS,
         "its secret key has under {LEAST_SECRET_CHARS} characters"
     );
-    let grants =
-        for_buckets([grant].iter().chain(&more_grants).map(|it| words::find("grant", it)))?;
+    let grants = for_buckets(grant.iter().chain(&more_grants).map(|it| words::find("grant", it)))?;
     ensure!(grants.iter().all(|grant| grant.verify(network)), Error::ForeignGrant);
     Ok(S3Key { access_key, secret_key, grants })
 }
@@ -118,7 +131,9 @@ fn mutants_of_the_file_are_refused_without_showing_its_secret() {
     let cast = sectionstore_protocol::testing::Cast::new(Default::default());
     let s3 = Pair { access_key: "SS1".into(), secret_key: "hush".repeat(10) };
     let [grant, other] = ["maps", "rolls"].map(|name| cast.grant_for(name).to_string());
-    let text = serde_json::to_string(&KeysFile { s3, grant, more_grants: vec![other] }).unwrap();
+    let text =
+        serde_json::to_string(&KeysFile { s3, grant: Some(grant), more_grants: vec![other] })
+            .unwrap();
     let file = tempfile::NamedTempFile::new().unwrap();
     sectionstore_fixtures::mutate(&[text], 1000, |text| {
         std::fs::write(&file, text).unwrap();
