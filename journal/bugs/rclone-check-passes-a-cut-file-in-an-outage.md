@@ -1,5 +1,7 @@
 # `rclone check` passes a cut file in an outage
 
+**Closed in 0.6.0.** [rclone's HTTP backend is refused,](../ranges.md) and no answer is invented for it. The rest is history.
+
 **Fixed.** An independent test found it in the fix that had brought it in.
 
 **How it showed.** While the gateway could serve nothing, `rclone check` found no difference in a file that was too short.

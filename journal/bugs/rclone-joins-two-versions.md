@@ -1,5 +1,7 @@
 # rclone joined two versions of a file
 
+**Closed in 0.6.0.** [No later part of a replaced file is served](../ranges.md) without a validator, and rclone's HTTP backend is refused. The rest is history.
+
 Found by an independent test of the clients and connectors, at 71c9db53.
 
 **How it showed.** It resumed by itself at `/c/NAME/` after a correction, and exited with 0.

@@ -141,12 +141,20 @@ def mirrored(net):
     # Apart, as wget has failed on these (W26), and a failure among faults is not judged.
     escapes = surely(lambda: net.put('archive', small(net, 'a%20b', 'a b/c', 'x%41', 'xA'), 'archive/escapes', 'archive'))
     net.folders.clear()
+    access, secret = (line.split('=', 1)[1] for line in net.must('s3-keys', '--read-only', '-o', 's3-keys.json').split())
+    for gateway in net.gateways:
+        net.kill(gateway, kind='gateway restart')
+        gateway.flags += ['--s3', 's3-keys.json']
+        net.wake(gateway)
+    if not net.wait(lambda: all(net.http(g, '/readyz')[0] == 200 for g in net.gateways), 30):
+        raise SetupFailed('the gateways did not get ready')
 
     def mirror(gateway, start, must, written=box):
         url, files = f"http://{gateway.ip}:8080/{start}/{written['into'].split('/')[1]}/", written['files']
         for tool, command in (('wget', f"wget -q -r -l inf -np -nH --cut-dirs=3 --restrict-file-names=nocontrol --no-iri --content-disposition "
                                        f"-e robots=off -R 'index.html*' -P . {url}"),
-                              ('rclone', f'rclone copy --config "" --http-url {url} :http: .')):
+                              ('rclone', f'rclone sync --config "" --s3-provider Other --s3-endpoint {gateway.url()} --s3-access-key-id {access} '
+                                         f":s3:{written['into']} . --s3-secret-access-key {secret}")):
             os.makedirs(target := f'{net.work}/mirror-{next(net.count)}')
             code = subprocess.run(command, shell=True, cwd=target, capture_output=True, timeout=200, env={'PATH': os.environ['PATH'], 'LC_ALL': 'C.UTF-8'}).returncode
             net.note('mirror', by=tool, url=url, code=code, must=must, files=files, tree=tree_of(target))

@@ -1,8 +1,10 @@
 //! The answers that are not what was asked for: a status, and one line of text. A browser gets a page.
 
+use axum::Extension;
 use axum::body::to_bytes;
 use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use hyper::ext::ReasonPhrase;
 use maud::html;
 use sectionstore_client::{BadReference, Error, Reference};
 use sectionstore_protocol::client::WriteError;
@@ -12,6 +14,9 @@ use crate::proxy::url;
 
 /// More than the line of any refusal that is worth showing.
 const LINE_BYTES: usize = 4096;
+/// It goes in the status line too, as rclone shows nothing else of an answer.
+const NOT_FOR_RCLONE: &str = "rclone's :http: can lose files without a word. Mirror through S3, with keys from \
+    the archive's `sectionstore s3-keys --read-only`, or with `sectionstore get NAME --mirror DIR`";
 /// Seconds. Overload and handovers both pass in about this time.
 const RETRY_AFTER: HeaderValue = HeaderValue::from_static("2");
 
@@ -30,6 +35,8 @@ pub(crate) enum Problem {
          fetch all of it again, or read its parts at {0}"
     )]
     Replaced(String),
+    #[error("{NOT_FOR_RCLONE}")]
+    Rclone,
     #[error("an upload in HTTP/1.0 needs the header Content-Length")]
     NoLength,
     #[error(
@@ -76,6 +83,7 @@ impl Problem {
         match self {
             Self::Link(_)
             | Self::Prefix
+            | Self::Rclone
             | Self::Limit(_)
             | Self::Part(_)
             | Self::Checksum(_)
@@ -120,7 +128,9 @@ impl IntoResponse for Problem {
             .then_some([(header::RETRY_AFTER, RETRY_AFTER)]);
         // What is not found now may be saved a moment later.
         let uncached = [(header::CACHE_CONTROL, "no-store")];
-        (status, uncached, detail, retry, format!("{self}\n")).into_response()
+        let reason = matches!(self, Self::Rclone)
+            .then(|| Extension(ReasonPhrase::from_static(NOT_FOR_RCLONE.as_bytes())));
+        (status, uncached, detail, retry, reason, format!("{self}\n")).into_response()
     }
 }
 

@@ -7,7 +7,7 @@ use sectionstore_lab::Network;
 
 use crate::BINARY;
 use crate::guide::Guide;
-use crate::shell::Shell;
+use crate::shell::{Job, Shell, free_port};
 
 #[test]
 fn the_readers_guide_works_and_wget_and_rclone_mirror_a_collection() -> Result<()> {
@@ -24,8 +24,9 @@ fn the_readers_guide_works_and_wget_and_rclone_mirror_a_collection() -> Result<(
     shell.script("head -c 3000000 /dev/urandom > box/1911/page-1.tiff; touch box/empty")?;
 
     let mut guide = Guide::open("docs/readers.md");
-    guide.fill("https://archive.example", &network.dev()?.gateways[0].url);
-    guide.fill("LINK", shell.run("put box")?);
+    let gateway = ReadOnly::start(&shell)?;
+    guide.fill("LINK", shell.run("put box --into sample --yes")?);
+    gateway.fill(&mut guide);
     guide.fill("TICKET", network.dev()?.ticket);
     for (program, copy) in [("wget", "by-wget"), ("rclone", "by-rclone"), (" get ", "verified")] {
         shell.script(&guide.take(program))?;
@@ -41,7 +42,8 @@ fn the_readers_guide_works_and_wget_and_rclone_mirror_a_collection() -> Result<(
 #[test]
 fn a_mirror_takes_up_a_correction_of_the_same_length() -> Result<()> {
     let network = Network::start(BINARY, "--nodes 5 --elders 4")?;
-    let (shell, url) = (Shell::of(&network), &network.dev()?.gateways[0].url);
+    let shell = Shell::of(&network);
+    let gateway = ReadOnly::start(&shell)?;
     fs::create_dir(shell.path("box"))?;
     shell.write("box/same %41.txt", "never corrected");
     for (round, year) in [1884, 1885, 1884].into_iter().enumerate() {
@@ -49,8 +51,9 @@ fn a_mirror_takes_up_a_correction_of_the_same_length() -> Result<()> {
         let link = shell.run("put box --into sample --yes")?;
         for (folder, top) in [("link", format!("a/{link}")), ("name", "c/sample".to_owned())] {
             let mut guide = Guide::open("docs/readers.md");
-            guide.fill("https://archive.example/a/LINK", format!("{url}/{top}"));
+            guide.fill("a/LINK", top);
             guide.fill("by-", format!("{folder}-"));
+            gateway.fill(&mut guide);
             let wget = guide.take("wget");
             shell.script(&wget)?;
             shell.script(&format!("{} -N", wget.replace("-wget", "-newer")))?;
@@ -61,5 +64,43 @@ fn a_mirror_takes_up_a_correction_of_the_same_length() -> Result<()> {
             }
         }
     }
+
+    let over_http = format!("rclone sync --http-url {}/c/sample/ :http: name-rclone", gateway.url);
+    let said = shell.script(&format!("! {over_http} --retries 1 2>&1"))?;
+    assert!(said.contains("s3-keys --read-only"), "{said}");
+    shell.script("diff -r box name-rclone >&2")?;
+    let mut guide = Guide::open("docs/readers.md");
+    guide.fill(":s3:COLLECTION by-rclone", "name-wget/ada.txt :s3:sample/new --retries 1");
+    gateway.fill(&mut guide);
+    let said = shell.script(&format!("! {} 2>&1", guide.take("rclone")))?;
+    assert!(said.contains("AccessDenied"), "{said}");
     Ok(())
+}
+
+/// A gateway whose only S3 keys are read-only.
+struct ReadOnly {
+    _process: Job,
+    url: String,
+    keys: serde_json::Value,
+}
+
+impl ReadOnly {
+    fn start(shell: &Shell) -> Result<Self> {
+        let keys = serde_json::from_str(&shell.run("s3-keys --read-only -o keys --json")?)?;
+        let address = format!("127.0.0.1:{}", free_port());
+        let line = format!("gateway --listen {address} --map-dir own --s3 keys");
+        let (_process, url) = (shell.spawn(&line, "gateway.log"), format!("http://{address}"));
+        shell.script(&format!(
+            "curl -fsS --retry 60 --retry-delay 1 --retry-connrefused {url}/readyz"
+        ))?;
+        Ok(Self { _process, url, keys })
+    }
+
+    fn fill(&self, guide: &mut Guide) {
+        guide.fill("https://archive.example", &self.url);
+        guide.fill("COLLECTION", "sample");
+        for (word, key) in [("ACCESS-KEY", "access_key"), ("SECRET-KEY", "secret_key")] {
+            guide.fill(word, self.keys[key].as_str().expect("it is a text"));
+        }
+    }
 }

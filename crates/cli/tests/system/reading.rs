@@ -148,9 +148,6 @@ fn a_folder_of_100_000_files_is_read_in_pages_and_mirrored_whole() -> Result<()>
     browser.look("long-listing")?;
     browser.press(RIGHT)?;
     browser.shows("50,201 to 50,400")?;
-    // Without these flags, each would go on to ask for every file.
-    let rclone = format!("rclone lsf --http-no-head --http-url {folder} :http: | wc -l");
-    assert_eq!(shell.script(&rclone)?, "100000");
     assert_eq!(shell.script(&format!("wget -qO- {folder} | grep -c 'href=\"RG14'"))?, "100000");
     Ok(())
 }

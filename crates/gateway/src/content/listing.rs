@@ -1,4 +1,4 @@
-//! A folder's entries, as HTML or JSON, for programs such as wget and rclone. They are streamed in the
+//! A folder's entries, as HTML or JSON, for programs such as wget. They are streamed in the
 //! order of their names' bytes, so a folder of any size can be listed whole.
 
 use std::sync::Arc;
@@ -46,9 +46,6 @@ impl ListingFormat {
     }
 }
 
-/// Each makes every row longer by its path.
-const MOST_DOTTED: usize = 4;
-
 /// A listing under way. All that it needs to go on is the last name that it has sent.
 pub(crate) struct Listing {
     admitted: Arc<Admitted>,
@@ -58,9 +55,6 @@ pub(crate) struct Listing {
     budget: Arc<Budget>,
     /// What links start with.
     base: String,
-    /// The same for further links to each row, which only rclone follows.
-    dotted: Vec<String>,
-    inspect: Box<dyn Fn(&FolderEntry) + Send>,
     /// The URL of the page of copies.
     copies: String,
     /// What comes before the rows, until it has been sent.
@@ -88,11 +82,6 @@ impl Listing {
             "" => String::new(),
             name => format!("{}/", escape(name)),
         };
-        // rclone puts `./` before a name with a colon, and follows only links that keep it. Only a plain dot is dropped.
-        let base = match path.split_once("/./") {
-            Some((_, rest)) if base.is_empty() => dotted(rest),
-            _ => base,
-        };
         let top = match format {
             ListingFormat::Html => html_top(path, &base, numbered),
             ListingFormat::Json => "{\"entries\":[".to_owned(),
@@ -106,28 +95,12 @@ impl Listing {
             gzip,
             budget,
             base,
-            dotted: Vec::new(),
-            inspect: Box::new(|_| {}),
             copies,
             top,
             after,
             rest: None,
             waited,
         }
-    }
-
-    /// A proxy may have dropped rclone's dot, which can have stood before any name of `path` with a colon.
-    pub fn add_dotted_links(&mut self, path: &str) {
-        let rests = path.match_indices('/').map(|(at, _)| &path[at + 1..]);
-        let rests = rests.filter(|rest| rest.split('/').next().is_some_and(|it| it.contains(':')));
-        if self.base.is_empty() {
-            self.dotted = rests.take(MOST_DOTTED).map(dotted).collect();
-        }
-    }
-
-    /// Has `inspect` called with each entry whose length is shown.
-    pub fn inspect(&mut self, inspect: impl Fn(&FolderEntry) + Send + 'static) {
-        self.inspect = Box::new(inspect);
     }
 
     fn piece(&mut self, text: &str, is_last: bool) -> Bytes {
@@ -141,7 +114,7 @@ impl Listing {
         let comma = if is_first { "" } else { "," };
         match (self.format, entry) {
             (ListingFormat::Html, ListedRow::Served(entry)) => {
-                html_row(entry, (&self.base, &self.dotted), &self.copies)
+                html_row(entry, &self.base, &self.copies)
             }
             (ListingFormat::Html, ListedRow::Denied(name)) => html_denied_row(name),
             (ListingFormat::Json, ListedRow::Served(entry)) => {
@@ -167,9 +140,6 @@ impl Pieces for Listing {
         let mut text = std::mem::take(&mut self.top);
         while let Some(entry) = entries.try_next().await? {
             text += &self.row(&entry, after.is_empty());
-            if let ListedRow::Served(entry) = &entry {
-                (self.inspect)(entry);
-            }
             let (ListedRow::Served(FolderEntry { name, .. }) | ListedRow::Denied(name)) = entry;
             after = name;
             if text.len() >= PIECE_BYTES {
@@ -195,14 +165,7 @@ impl Pieces for Listing {
     }
 }
 
-/// What links start with in the folder that rclone calls `./rest`.
-fn dotted(rest: &str) -> String {
-    let names = rest.split_terminator('/');
-    let start = "../".repeat(names.clone().count()) + "%2E/";
-    names.fold(start, |base, name| base + &escape(name) + "/")
-}
-
-/// The rows' links stay relative even without a number, as wget and rclone follow no others.
+/// The rows' links stay relative even without a number, as wget follows no others.
 fn html_top(path: &str, base: &str, numbered: Option<&Reference>) -> String {
     let inner = path.split_once('/').map_or("", |(_, inner)| inner);
     let start = html! {
@@ -219,19 +182,12 @@ fn html_top(path: &str, base: &str, numbered: Option<&Reference>) -> String {
     start.into_string() + "<table><tr><th>Name</th><th class=n>Size</th><th></th></tr>\n"
 }
 
-fn html_row(
-    FolderEntry { name, link }: &FolderEntry,
-    (base, dotted): (&str, &[String]),
-    copies: &str,
-) -> String {
+fn html_row(FolderEntry { name, link }: &FolderEntry, base: &str, copies: &str) -> String {
     let slash = if matches!(link, Link::Folder(_)) { "/" } else { "" };
     let href = format!("{base}{}{slash}", escape(name));
     let row = html! {
         tr {
-            td .name {
-                a href=(href) { (name) (slash) }
-                @for base in dotted { a href={ (base) (escape(name)) (slash) } {} }
-            }
+            td .name { a href=(href) { (name) (slash) } }
             td .n { (size(link.bytes())) }
             td .n { small { a href={ (copies) "?link=" (link) } rel="nofollow" { "copies" } } }
         }

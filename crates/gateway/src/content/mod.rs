@@ -49,7 +49,6 @@ pub(crate) use self::fairness::LEAST_GREEDY;
 use self::labels::Labels;
 use self::listing::{Listing, ListingFormat};
 use self::media::SNIFF_BYTES;
-use self::mirrors::Listed;
 use self::misses::Misses;
 pub(crate) use self::plain::stream;
 use self::popularity::Popularity;
@@ -95,7 +94,6 @@ struct Content {
     misses: Arc<Misses>,
     popularity: Popularity,
     replacements: Replacements,
-    listed: Arc<Listed>,
 }
 
 pub(crate) fn router(shared: &Shared, collection: Option<Root>) -> Router {
@@ -118,7 +116,6 @@ pub(crate) fn router(shared: &Shared, collection: Option<Root>) -> Router {
         misses: Arc::new(Misses::new()),
         popularity: Popularity::new(),
         replacements: Replacements::new(),
-        listed: Arc::new(Listed::new()),
     }))
 }
 
@@ -144,9 +141,6 @@ async fn respond(
     }
     if answer.as_ref().is_err_and(|problem| problem.status().is_server_error()) {
         metrics.observe_read(None);
-        if request.method == Method::HEAD && mirrors::is_rclone(&request.headers) {
-            return Ok(mirrors::unknown_to_rclone(content.listed.length(source(&request), &path)));
-        }
     }
     answer
 }
@@ -154,12 +148,11 @@ async fn respond(
 impl Content {
     /// Whether a redirect to the version in `asked` would mislead. It fails if that cannot be told.
     ///
-    /// A later version may have a path that this one lacks. A mirror would leave a redirected folder's files out: wget
-    /// as they lie elsewhere, and rclone as its dot is gone.
+    /// A later version may have a path that this one lacks. wget would leave a redirected folder's files out, as they
+    /// lie elsewhere.
     async fn would_mislead(&self, asked: &Reference, request: &Parts) -> Result<bool, Problem> {
         let Shared { budget, deny, names, .. } = &self.shared;
-        let is_mirror = request.uri.query().is_none()
-            && (mirrors::is_wget(&request.headers) || request.uri.path().contains("/./"));
+        let is_mirror = request.uri.query().is_none() && mirrors::is_wget(&request.headers);
         if asked.path.is_empty() && !is_mirror {
             return Ok(false);
         }
@@ -208,7 +201,7 @@ impl Content {
             Some("/c/") => Reference::by_name(whole_path)?,
             _ => whole_path.parse()?,
         };
-        // rclone puts `./` before a name with a colon in it. No entry has that name.
+        // Programs put `./` before a name with a colon in it. No entry has that name.
         let path = Vec::from_iter(asked.path.split('/').filter(|name| *name != ".")).join("/");
         let asked = Reference { path, ..asked };
         let (place, version) = match names.start(&asked).await? {
@@ -241,20 +234,13 @@ impl Content {
         };
         drop(lease);
         let link = admitted.link.clone();
+        mirrors::refuse_rclone(request, &link)?;
         if let Some(query) = PageQuery::of(request, &link) {
             // On the heap, or each request for a file would carry a page's state around.
             let root = (&asked.root, version.as_ref());
             return Box::pin(self.page(request, root, &place, &admitted, &query)).await;
         }
-        let headers = &request.headers;
         let numbered = newest.map(|version| Reference::new(version.root(), &asked.path));
-        if matches!(link, Link::Folder(_))
-            && mirrors::is_rclone(headers)
-            && !request.uri.path().ends_with('/')
-            && request.uri.query().is_none()
-        {
-            return mirrors::folder_for_rclone(&asked, &request.method);
-        }
         let record = self.record(request, admitted, &place, (whole_path, numbered.clone()), began);
         let (Some(newest), Some(numbered), Link::File(_)) = (newest, &numbered, &link) else {
             return record.await;
@@ -302,10 +288,6 @@ impl Content {
                 return Ok(([(header::CACHE_CONTROL, "no-store")], listing).into_response());
             }
             _ if verdict == Verdict::Has => StatusCode::NOT_MODIFIED.into_response(),
-            Link::File(file) if request.method == Method::HEAD && mirrors::is_rclone(headers) => {
-                let known = ([(header::CONTENT_LENGTH, file.bytes())], mirrors::any_type());
-                (known, mirrors::date_for_rclone(file, headers), ()).into_response()
-            }
             Link::File(file) => {
                 self.file(file, &admitted, place, validators, request, began).await?
             }
@@ -384,7 +366,6 @@ impl Content {
             mime.clone().map(|mime| [(header::CONTENT_TYPE, mime)]),
             media::sandbox(mime.as_deref()).map(|it| [(header::CONTENT_SECURITY_POLICY, it)]),
             mirrors::name_for_wget(path, &request.headers),
-            mirrors::date_for_rclone(file, &request.headers),
         );
         let mut response = Response::new(self.body(pieces));
         response.headers_mut().reserve(MOST_HEADERS);
@@ -436,7 +417,7 @@ impl Content {
         at: (&str, Option<&Reference>),
         request: &Parts,
     ) -> Result<Response, Problem> {
-        let (source, request) = (source(request), &request.headers);
+        let request = &request.headers;
         // It would follow only the links of the second part.
         if mirrors::is_wget(request) {
             refuse_resuming(request)?;
@@ -446,11 +427,6 @@ impl Content {
         let (format, gzip) = (ListingFormat::accepted(request), Gzip::accepted(request));
         let encoding = gzip.is_some().then_some(gzip::ENCODING);
         let mut listing = Listing::new(admitted, *folder, format, gzip, at, budget.clone());
-        if mirrors::is_rclone(request) {
-            listing.add_dotted_links(at.0);
-            let (listed, path) = (self.listed.clone(), at.0.to_owned());
-            listing.inspect(move |entry| listed.note(source, &path, entry));
-        }
         let first = listing.next().await?.unwrap_or_default();
         let headers = [
             (header::CONTENT_TYPE, format.mime()),

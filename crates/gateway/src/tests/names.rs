@@ -61,21 +61,6 @@ async fn downloads_are_offered_by_number() {
     assert!(viewer.status() == 206 && !viewer.headers().contains_key("last-modified"));
 }
 
-/// rclone compares lengths and dates, and a date that stands for the content would mislead other programs.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "Mirror/1 sees no change")]
-async fn a_mirror_under_another_user_agent_sees_a_correction_of_the_same_length() {
-    let site = Site::new(64, 64).await;
-    for agent in ["rclone/v1.60", "Mirror/1"] {
-        let seen = async |year| {
-            site.publish("maps", &folder(&site, &[("a", year)]).await);
-            let answer = site.get("/c/maps/a", &[("user-agent", agent)]).await;
-            ["content-length", "last-modified"].map(|name| answer.headers().get(name).cloned())
-        };
-        assert_ne!(seen("1884").await, seen("1905").await, "{agent} sees no change");
-    }
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_path_that_the_last_seen_version_lacks_is_unavailable_while_its_name_is_unconfirmed() {
     let site = Site::new(64, 64).await;
