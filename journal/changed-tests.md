@@ -969,3 +969,4 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | The gateway's `tests/resuming.rs`, and `rclone_cannot_resume_a_file_that_has_lately_been_replaced` | They tested what was remembered of each address. Their successors test the one rule for four programs, and against a model. Each part that was refused still is, and no `HEAD` lifts a refusal. A withdrawn version's refusal was an expected failure, and is now asserted as the rule. | not yet |
 | `a_download_without_a_number_is_resumed_without_a_validator`, `downloads_are_offered_by_number_and_wget_is_sent_there` | The first is still expected to fail, but only over a day after the correction. wget is no longer redirected, as its resume is refused. | not yet |
 | The gateway's tests of rclone's dots, lengths, types and dates, its line in `a_folder_of_100_000_files…`, and `a_mirror_under_another_user_agent…` | rclone's HTTP backend is refused, which a test asserts. The system tests of mirrors and the scenario `mirrored` run rclone through S3 with read-only keys, and compare the same trees. | not yet |
+| `known-bugs/s3/valid-calls-are-refused.py` | Its disposition is now a passing case of `odd_headers`. The long key is a stated limit, whose error `standards` asserts. | not yet |

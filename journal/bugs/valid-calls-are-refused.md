@@ -1,5 +1,7 @@
 # Valid calls were refused
 
+**Closed in 0.6.0, but for two limits that Amazon has too:** keys of over 1,024 bytes, and presigned URLs for a region with capitals. `standards` in `s3_calls.py` asserts their errors. Every request now takes the detour, so a read's disposition works. The rest is history.
+
 **Fixed, but for two cases.** An independent test of S3 found it in 0.4.0.
 
 **How it showed.** Five got an error: boto3's calls on a bucket by SigV2, an upload of type `multipart/related`, 120 small metadata, a copy from a name of two letters, and a read of a path of over 1,024 bytes.

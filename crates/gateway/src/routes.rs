@@ -39,7 +39,7 @@ pub(crate) fn router(
 fn cors() -> CorsLayer {
     CorsLayer::new()
         .allow_origin(Any)
-        .allow_methods([Method::GET, Method::HEAD, Method::POST])
+        .allow_methods([Method::GET, Method::HEAD, Method::POST, Method::PUT, Method::DELETE])
         .allow_headers(AllowHeaders::mirror_request())
         .expose_headers(Any)
         .vary([])
@@ -67,6 +67,9 @@ async fn finish(State(shared): State<Arc<Shared>>, request: Request, next: Next)
     }
     let route = route.as_ref().map_or("other", MatchedPath::as_str);
     metrics.observe_response(route, response.status(), start.elapsed());
+    if response.status() >= StatusCode::BAD_REQUEST {
+        response.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    }
     let nosniff = HeaderValue::from_static("nosniff");
     response.headers_mut().insert(header::X_CONTENT_TYPE_OPTIONS, nosniff);
     response

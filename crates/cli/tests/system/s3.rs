@@ -91,6 +91,11 @@ fn a_disposition_beyond_ascii_and_a_copy_from_a_short_name_are_taken() -> Result
 }
 
 #[test]
+fn conditions_ranges_and_other_sites_are_answered_as_http_has_it() -> Result<()> {
+    boto3("standards")
+}
+
+#[test]
 fn nothing_damaged_lost_or_revoked_gets_into_an_object() -> Result<()> {
     boto3("upgrade damage revoked")
 }

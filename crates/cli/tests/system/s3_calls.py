@@ -305,6 +305,40 @@ def browsers() -> None:
         same(ask("GET", "b", b"", headers)[::2], (200, b"1995"))
 
 
+def standards() -> None:
+    ONE.put_object(**at("h.pdf"), Body=b"0123456789", CacheControl="max-age=9")
+    tag, old = etag(b"0123456789"), "Sunday, 06-Nov-94 08:49:37 GMT"
+    for name, value, expected in [
+        *[("Range", odd, 200) for odd in ["bytes=0-1,5-6", "bytes=5-4", "pages=1"]],
+        *[("If-Modified-Since", "0", 200), ("If-Modified-Since", old, 200), ("If-Unmodified-Since", old, 412)],
+        *[("If-Match", f'"other", {tag}', 200), ("If-Match", f"W/{tag}", 412), ("If-None-Match", f"W/{tag}", 304)],
+    ]:
+        same((name, value, ask("GET", "h.pdf", b"", {name: value})[0]), (name, value, expected))
+    same([ask(method, "h.pdf", b"", {"If-Match": f"W/{tag}"})[0] for method in ["PUT", "DELETE"]], [412, 412])
+    copy = {"x-amz-copy-source": "sample/h.pdf", "x-amz-copy-source-if-modified-since": old}
+    same(ask("PUT", "h-copy", b"", copy)[0], 200)
+
+    kept = ask("GET", "h.pdf", b"", {"If-None-Match": tag})[1]
+    same([kept[name] for name in ["ETag", "Cache-Control", "Content-Security-Policy"]], [tag, "max-age=9", None])
+    assert kept["Content-Length"] in [None, "10"], kept
+    code, beyond, body = ask("GET", "h.pdf", b"", {"Range": "bytes=10-"})
+    same((code, beyond["Content-Range"], beyond["Content-Type"]), (416, "bytes */10", "application/xml"))
+    assert b"InvalidRange" in body
+    same(ask("GET", "h-absent")[1]["Cache-Control"], "no-store")
+    ONE.put_object(**at("h/\x01"))
+    assert b"<Key>h/&#1;</Key>" in ask("GET", "?prefix=h/")[2]
+
+    same(outcome(TWO.get_object, **at("long/" * 205 + "a")), "400 KeyTooLongError")
+    capitals = client(URLS[0], region_name="US").generate_presigned_url("get_object", Params=at("h.pdf"))
+    assert "invalid credential region" in shell(f"curl -s '{capitals}'")
+
+    site = {"Origin": "https://viewer.example"}
+    for method, key in [("GET", "h.pdf"), ("GET", "h-absent"), ("PUT", "h-new")]:
+        code, allowed, _ = ask("OPTIONS", key, b"", {**site, "Access-Control-Request-Method": method})
+        assert code == 200 and method in allowed["Access-Control-Allow-Methods"]
+        same(ask(method, key, b"", site)[1].get_all("Access-Control-Allow-Origin"), ["*"])
+
+
 def checksums_of_put() -> None:
     write = "printf $year | tee out/a > out/film; truncate -s 257M out/film"
     shell(f"mkdir out; year=1884; {write}; sectionstore put out --into sample/sums --no-wait")

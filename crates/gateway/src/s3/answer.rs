@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::http::{HeaderName, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
@@ -17,6 +17,7 @@ use crate::content::media;
 /// AWS's programs give up after a minute of silence.
 pub(super) const SILENT_FOR: Duration = Duration::from_secs(55);
 const SPACE_EVERY: Duration = Duration::from_secs(1);
+const XML: [(HeaderName, &str); 1] = [(header::CONTENT_TYPE, "application/xml")];
 const DECLARATION: &[u8] = br#"<?xml version="1.0" encoding="UTF-8"?>"#;
 
 impl IntoResponse for Refusal {
@@ -33,27 +34,61 @@ pub(super) fn wrong_region() -> Response {
         "<Error><Code>AuthorizationHeaderMalformed</Code><Message>a region has only a-z, 0-9 and hyphens: give \
          {REGION}</Message><Region>{REGION}</Region></Error>"
     );
-    (StatusCode::BAD_REQUEST, headers, [DECLARATION, error.as_bytes()].concat()).into_response()
+    let xml = [DECLARATION, error.as_bytes()].concat();
+    with_common_headers((StatusCode::BAD_REQUEST, headers, xml).into_response())
 }
 
 pub(super) fn finish(answer: Option<HttpResponse>) -> Response {
-    let Some(mut response) = answer else {
-        return StatusCode::INTERNAL_SERVER_ERROR.into_response();
+    let Some(response) = answer else {
+        let error = [DECLARATION, b"<Error><Code>InternalError</Code></Error>"].concat();
+        return with_common_headers(
+            (StatusCode::INTERNAL_SERVER_ERROR, XML, error).into_response(),
+        );
     };
+    let is_unchanged = response.status() == StatusCode::NOT_MODIFIED;
+    // An object is a stream, so what is at hand is XML.
+    with_common_headers(response.map(|body| match body.bytes() {
+        _ if is_unchanged => Body::empty(),
+        Some(xml) if xml.iter().any(is_control) => with_references(&xml).into(),
+        _ => Body::new(body),
+    }))
+}
+
+/// XML's readers take a bare carriage return for a line feed, and refuse the others.
+fn is_control(byte: &u8) -> bool {
+    *byte < b' ' && !b"\t\n".contains(byte)
+}
+
+/// As at Amazon. A strict reader takes only that of a carriage return, and must ask for `encoding-type=url`.
+fn with_references(xml: &[u8]) -> Vec<u8> {
+    let mut written = Vec::with_capacity(xml.len());
+    for byte in xml {
+        match is_control(byte) {
+            true => written.extend(format!("&#{byte};").bytes()),
+            false => written.push(*byte),
+        }
+    }
+    written
+}
+
+fn with_common_headers(mut response: Response) -> Response {
+    let (status, headers) = (response.status(), response.headers_mut());
     // A browser may open a presigned URL, and must not run the object as a page of the gateway. Of a list of
-    // types it takes the last, so a list gets the strictest sandbox.
-    let headers = response.headers_mut();
+    // types it takes the last, so a list gets the strictest sandbox. A 304 would impose that on a cached PDF.
     let mime = headers.get(header::CONTENT_TYPE).and_then(|mime| mime.to_str().ok());
     let is_one = headers.get_all(header::CONTENT_TYPE).iter().count() == 1;
-    if let Some(sandbox) = media::sandbox(mime.filter(|mime| is_one && !mime.contains(','))) {
-        headers.insert(header::CONTENT_SECURITY_POLICY, HeaderValue::from_static(sandbox));
+    let sandbox = media::sandbox(mime.filter(|mime| is_one && !mime.contains(',')));
+    for (name, value) in [
+        (header::CONTENT_SECURITY_POLICY, sandbox.filter(|_| status != StatusCode::NOT_MODIFIED)),
+        (header::X_CONTENT_TYPE_OPTIONS, Some("nosniff")),
+        (header::CACHE_CONTROL, (status >= StatusCode::BAD_REQUEST).then_some("no-store")),
+        // Only its signature lets a request do anything, so any site may send one.
+        (header::ACCESS_CONTROL_ALLOW_ORIGIN, Some("*")),
+        (header::ACCESS_CONTROL_EXPOSE_HEADERS, Some("*")),
+    ] {
+        headers.extend(value.map(|value| (name, HeaderValue::from_static(value))));
     }
-    headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
-    // An object is a stream, so this is XML, whose readers take a bare carriage return for a line feed.
-    response.map(|body| match body.bytes().filter(|xml| xml.contains(&b'\r')) {
-        Some(xml) => Vec::from_iter(xml.split(|byte| *byte == b'\r')).join(&b"&#13;"[..]).into(),
-        None => Body::new(body),
-    })
+    response
 }
 
 /// For a copy or a completion. One that takes long gets its 200 and then spaces, as from S3, so that its asker goes
@@ -71,5 +106,5 @@ pub(super) async fn keeping_alive(mut work: BoxFuture<'static, Response>) -> Res
         Some((xml.map(|xml| xml.slice_ref(xml.strip_prefix(DECLARATION).unwrap_or(&xml))), None))
     });
     let body = stream::iter([Ok(Bytes::from_static(DECLARATION))]).chain(rest);
-    ([(header::CONTENT_TYPE, "application/xml")], Body::from_stream(body)).into_response()
+    with_common_headers((XML, Body::from_stream(body)).into_response())
 }

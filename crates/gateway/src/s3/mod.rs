@@ -207,7 +207,7 @@ fn service(store: &Arc<Store>) -> S3ServiceBuilder {
 
 /// To a program whose keys have been ended, a 404 would say that its objects are gone.
 async fn without_keys(request: Request, next: Next) -> Response {
-    if screen::is_signed(request.uri(), request.headers()) {
+    if screen::is_signed(request.uri(), request.headers()) && request.method() != Method::OPTIONS {
         return refuse!(InvalidAccessKeyId, "this gateway has no S3 keys").into_response();
     }
     next.run(request).await
@@ -220,8 +220,10 @@ async fn dispatch(
 ) -> Response {
     let bucket = request.uri().path().split('/').nth(1).unwrap_or_default();
     let is_routed = request.extensions().get::<MatchedPath>().is_some();
-    if !screen::is_signed(request.uri(), request.headers())
-        && (is_routed || !store.is_bucket(bucket).await)
+    // A browser asks so whether another site may send the request, and every route has the same answer.
+    if request.method() == Method::OPTIONS
+        || !screen::is_signed(request.uri(), request.headers())
+            && (is_routed || !store.is_bucket(bucket).await)
     {
         return next.run(request).await;
     }

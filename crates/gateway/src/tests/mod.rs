@@ -285,7 +285,10 @@ async fn malformed_missing_and_unavailable_are_told_apart() {
     let site = Site::new(8, 64).await;
     let path = site.save(b"record").await;
     assert_eq!(site.get(&path[..path.len() - 1], &[]).await.status(), 400);
-    assert_eq!(site.get(&format!("{path}/inner"), &[]).await.status(), 404);
+    for absent in [&format!("{path}/inner"), "/nowhere"] {
+        let absent = site.get(absent, &[]).await;
+        assert!(absent.status() == 404 && header(&absent, "cache-control") == "no-store");
+    }
     let missing = site.get(&Site::new(0, 1).await.save(b"elsewhere").await, &[]).await;
     assert!(missing.status() == 503 && header(&missing, "cache-control") == "no-store");
 
