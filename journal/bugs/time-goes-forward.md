@@ -20,3 +20,6 @@ A gateway could compare each version as it comes, but one that starts later coul
 | The thief replaces `page.txt` at the same length | After `restore` it is newer than the forgery. | It is 2 s **older** than the forgery, so a mirror keeps that. |
 
 So it only trades this bug for the worse one, and was taken out.
+
+**What is left to try.** The guide runs `restore` before the withdrawal, while the thief's versions can still be read. `restore` could then store which of the good version's paths any later version has changed, as hashes of path and link, so that no name of the thief's is kept.
+A gateway that cannot compare those versions would date only these paths anew. It must also keep the later times of objects that the thief wrote through S3. None of this is built. It would give attributes to every name that is restored.
