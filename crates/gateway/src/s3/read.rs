@@ -139,7 +139,7 @@ fn served_with(key: &str, record: &Record, uri: &Uri) -> Answer<HeaderMap> {
     }
     for (name, value) in super::screen::query(uri)? {
         if let Some(Ok(name)) = name.strip_prefix("response-").map(HeaderName::try_from) {
-            let value = HeaderValue::try_from(value)
+            let value = HeaderValue::from_bytes(value.as_bytes())
                 .map_err(|_| refuse!(InvalidArgument, "response-{name} has a control character"))?;
             headers.insert(name, value);
         }
