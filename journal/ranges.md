@@ -15,6 +15,15 @@ At `/c/NAME/path`, a file that was replaced within a day gives no later part wit
 
 **A wrong guess.** We meant to refuse only rclone's listing. But its date, which stood for the content, was an invented answer too, and without one `rclone copy` of a single file would pass over a correction of the same length. So its `HEAD` is refused as well. rclone shows only the status line, so the advice is there.
 
+**The trial,** on real processes, once each. None joined two versions.
+
+| program | unchanged file | corrected file |
+|---|---|---|
+| `curl -C -`, `wget -c`, `aria2c -c -x4` | resumes | fails, and keeps its part. A new download is whole. |
+| ffmpeg, seeking in an MP4 | works | fails, as it goes back to the first URL. It works by number. |
+| Chromium's player | plays and seeks. If the file is corrected meanwhile, it stops with an error. | plays and seeks, and stays in its version through another correction |
+| Chromium's PDF viewer | works | works |
+
 **What stays.** A resume over a day after a correction can join two versions, as at any web server. A withdrawn version cannot be compared, so its files count as replaced for a day, unless this gateway has served them from it. Counting them as unchanged would join a thief's bytes to the restored ones. An rclone with another `--user-agent` cannot be known.
 
 **Conditions.** `conditions/` judges them for S3 and the public routes, whose two copies had differed on weak tags. The `headers` crate did not serve: by its source it drops a suffix range that is longer than the file, takes no tag without quotes, which S3's programs send, and brings a second `sha1`.
