@@ -134,33 +134,33 @@ pub(crate) async fn accept(
     );
     loop {
         tokio::select! {
-                   biased;
-                   Some(ended) = connections.join_next_with_id() => match ended {
-                       Ok((id, result)) => {
-                           open.remove(id);
-                           result.unwrap_or_else(|error| debug!("a connection ended early: {error}"));
-                       }
-                       Err(error) => assert!(error.is_cancelled(), "a connection has panicked: {error}"),
-                   },
-                   () = &mut stop => break,
-                   accepted = listener.accept() => match accepted {
-                       Ok((stream, from)) => {
-                           let peer = from.ip();
-                           let is_proxy = proxy::is_trusted(&server.proxies, peer);
-                           let source = (!is_proxy).then(|| Source::of(Some(peer)));
-                           if open.make_way(source) {
-                               let conversation =
-                                   converse(stream, peer, server.clone(), stopping.child_token());
-                               let contained = contain_async(conversation).map(|it| it.unwrap_or(Ok(())));
-        open.insert(source, connections.spawn(contained));
-                           }
-                       }
-                       Err(error) => {
-                           warn!("cannot accept a connection: {error}");
-                           sleep(ACCEPT_PAUSE).await;
-                       }
-                   },
-               }
+            biased;
+            Some(ended) = connections.join_next_with_id() => match ended {
+                Ok((id, result)) => {
+                    open.remove(id);
+                    result.unwrap_or_else(|error| debug!("a connection ended early: {error}"));
+                }
+                Err(error) => assert!(error.is_cancelled(), "a connection has panicked: {error}"),
+            },
+            () = &mut stop => break,
+            accepted = listener.accept() => match accepted {
+                Ok((stream, from)) => {
+                    let peer = from.ip();
+                    let is_proxy = proxy::is_trusted(&server.proxies, peer);
+                    let source = (!is_proxy).then(|| Source::of(Some(peer)));
+                    if open.make_way(source) {
+                        let conversation =
+                            converse(stream, peer, server.clone(), stopping.child_token());
+                        let contained = contain_async(conversation).map(|it| it.unwrap_or(Ok(())));
+                        open.insert(source, connections.spawn(contained));
+                    }
+                }
+                Err(error) => {
+                    warn!("cannot accept a connection: {error}");
+                    sleep(ACCEPT_PAUSE).await;
+                }
+            },
+        }
     }
     drop(listener);
     stopping.cancel();

@@ -15,8 +15,8 @@ use sectionstore_protocol::testing::Cast;
 use super::change::{Basis, Change, Draft};
 use super::object::{Headers, Key, Record, timestamp};
 use super::*;
-use crate::{Denial, Denials};
 use crate::conditions::Verdict;
+use crate::{Denial, Denials};
 
 fn record() -> Record {
     Record::new("etag".into(), Headers::new(), None)
