@@ -17,6 +17,6 @@ A panic in a library costs a gateway only the request that caused it. Every othe
 
 **Screens.** Dates with signs in them get 400 before `s3s` sees them. Every request now takes the detour of `s3/detour.rs`, so `s3s` parses no metadata, and no other header that we read ourselves. That parses a request's path and query twice.
 
-**The trial.** A release build with the hook and without the screens answered the three mistyped dates with 500, and went on. The fuzzer found the date in it within 20 s.
+**The trial.** A release build with the hook and without the screens answered the three mistyped dates with 500, and went on. The fuzzer found the date in it within 20 s. With the screens, 116,000 damaged requests caused no panic.
 
 **Cost.** The stripped Linux program grew from 55 MB to 71 MB, for the code that unwinds. Speed was not measured. The test programs `lab` and `liar` have no hook, and now unwind in a release build as they always did in others.
