@@ -30,3 +30,17 @@ Each fix had added a guess: the parts of a line, where a folder had been, and wh
 
 New bytes at a denied path are served. A folder that is denied while it is withdrawn has its files served by their own links after an undo, until the command is repeated; the command fails and says so.
 The old gateway closed all other records in that case, which was the bug "unread lines".
+
+## Figures
+
+One run each, on loopback with five nodes, three busy cores and the `edit` profile. The collection had 500 bags of 11 small files.
+
+| denied | files | seconds |
+|---|---|---|
+| a file | 1 | 0.09 |
+| a bag | 10 | 0.09 |
+| 50 bags | 500 | 0.11 |
+| the whole version | 5,001 | 0.13 |
+
+The list then had 0.9 MB, and `deny list` read it in 0.02 s. A large archive has not been timed: each `deny add` reads all of its newest manifests, and caches none.
+The outside scenarios `denied`, `browsing`, `searched` and `refusals` passed at seed 61.

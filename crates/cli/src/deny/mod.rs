@@ -4,9 +4,9 @@ mod import;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use sectionstore_client::{Client, Link, Reference, Root};
+use sectionstore_client::{Client, Error, Link, Reference, Root};
 use sectionstore_gateway::{BadList, Denial, Denials, DenyList, Finding, Resolver, Sparing};
 use sectionstore_protocol::Hash;
 use serde_json::{Value, json};
@@ -179,6 +179,10 @@ impl Search {
         let mut collections = Vec::new();
         for root in &self.collection {
             let found = client.resolve(&Reference::new(root.clone(), "")).await;
+            // A slip would spare nothing, and so could take the real collection down.
+            if let Err(cause @ (Error::NoSuchName(_) | Error::NoSuchVersion { .. })) = &found {
+                bail!("nothing within a folder is denied yet, as --collection is wrong: {cause}");
+            }
             collections.push((root.to_string(), found.map(|it| it.link)));
         }
         if self.collection.is_empty() {

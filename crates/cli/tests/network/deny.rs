@@ -45,6 +45,8 @@ fn nothing_denied_is_served_and_nothing_spared_refused_while_the_list_changes_an
     let status = |place: &str| status(&shell, &format!("{url}/a/{place}"));
     let faults = || {
         let nodes = network.nodes()?;
+        let slip = deny(&format!("{hostile} --collection smaple")).unwrap_err().to_string();
+        assert!(slip.contains("--collection is wrong"), "{slip}");
         let doubt = deny(&format!("{hostile} --collection {root}")).unwrap_err().to_string();
         assert!(doubt.contains("--spare-collection"), "{doubt}");
         deny(&format!("{hostile} --collection {root} --spare-collection"))?;

@@ -1,6 +1,6 @@
 //! What the operator has denied, and what the steward has withdrawn.
 //!
-//! A command [resolves](resolve) each denial once, into a [`file`] of links and chunks. The gateway only loads that,
+//! A command [resolves](resolve) each denial once, into a [file](mod@file) of links and chunks. The gateway only loads that,
 //! before it listens and whenever it changes, and [`verdict`] judges requests by it. So no request waits for the list,
 //! and no failure of the network changes what it says.
 //!
