@@ -32,6 +32,7 @@ An undo, an outage that ends, a deleted index and `--verify` then all do the sam
 - **One kind of file leaves the shelf unasked:** one that is not taken down, and whose bytes have just been verified at another path of the mirror. Outages leave such twins.
 - **A mirror does not follow a re-founding that undoes its versions.** That is when it may have the only copy.
 - **Equal files are hard links** if one is there already. So a renamed folder costs no traffic and no room.
+- **A file keeps its whole path on the shelf.** At first it kept only its name. After a thief's purge, which no undo may end, the mirror would have had all the bytes and no folders.
 - **The shelf must be on the same disk.** A move across disks is a copy and a deletion, with states in between. So the top of a disk is refused.
 - **Names are looked up in their folder's listing,** and never by asking for the path. That one rule covers disks that ignore case or accents, and symbolic links.
 

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Mutex;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use sectionstore_client::mirror::{Event, LEFT_OUT, Mirror, Options, Subject};
 use sectionstore_client::{Client, CollectionVersion, PATIENCE, Reference, Resolved, Root};
@@ -46,12 +46,12 @@ impl MirrorArgs {
         access: &Access,
         console: Console,
     ) -> Result<()> {
-        if let Root::Name(name, number) = &what.root {
-            ensure!(
-                number.is_none() && what.path.is_empty(),
-                "a mirror has all of a collection, with all its versions: give {name} alone, or a link"
-            );
-        }
+        // A path cannot be followed once a folder on the way is withdrawn.
+        ensure!(
+            what.path.is_empty() && !matches!(what.root, Root::Name(_, Some(_))),
+            "a mirror has all of a collection, with all its versions: give a name alone, or a link, \
+             such as `ls --json` shows for each folder"
+        );
         let (verify, erase_withdrawn) = (self.verify, self.erase_withdrawn);
         let options = Options { verify, erase_withdrawn, most_entries: limit.max_files };
         let (named, progress) = (Mutex::new(Named::default()), show_progress("fetching"));
@@ -72,8 +72,11 @@ impl MirrorArgs {
             let taken_down =
                 now.all(Takedown::Withdrawn).chain(now.all(Takedown::Purged)).collect();
             let subject = version.clone().map_or(Subject::Link(link.clone()), Subject::Collection);
-            let summary =
-                mirror.update((&client.reader(), taken_down), &subject, options, &tell).await?;
+            let reader = client.reader();
+            let updated = mirror.update((&reader, taken_down), &subject, options, &tell).await;
+            let summary = updated.context(
+                "the mirror is not complete, and the same command goes on once this cause is gone",
+            )?;
             Ok((link, version, summary))
         };
         let (link, version, summary) = access.run_patiently(PATIENCE, update).await?;

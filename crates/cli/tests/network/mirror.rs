@@ -113,7 +113,7 @@ fn withdrawn_files_leave_a_mirror_and_return_and_only_an_option_erases_them() ->
     until("", "3", "0")?;
     shell.script("diff before/SHA256SUMS copy/SHA256SUMS")?;
 
-    shell.refuses("get sample@2 --mirror copy", "give sample alone");
+    shell.refuses("get sample@2 --mirror copy", "give a name alone");
     shell.refuses("get sample -o out --verify", "--verify");
     assert!(shell.run("get sample --mirror box").unwrap_err().to_string().contains("not empty"));
     Ok(())

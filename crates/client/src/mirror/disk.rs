@@ -1,10 +1,10 @@
 //! A mirror's folder and its shelf. Everything here blocks.
 //!
-//! A file on the shelf is `CONTENT-PLACE/NAME`, where `CONTENT` stands for its bytes and `PLACE` for the key that it had.
-//! Its folder is its *slot*. So it can be found again with no index, and only a file of the same bytes can replace it.
+//! A file on the shelf is `SLOT/KEY`, with the key that it had. The two halves of its *slot's* name stand for its bytes
+//! and for that key. So it can be found again with no index, and only a file of the same bytes can replace it.
 
 use std::collections::{BTreeSet, HashMap};
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, FileType};
 use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
@@ -12,6 +12,7 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use sectionstore_os::durable::{self, Draft};
+use sectionstore_os::names::is_litter;
 use sectionstore_protocol::{Address, Hash};
 use sha2::{Digest, Sha256};
 
@@ -26,6 +27,8 @@ pub(super) const NOTES: &str = ".sectionstore-mirror";
 const FORMAT: &str = "mirror 1";
 /// The hex digits of each half of a slot's name.
 const DIGITS: usize = 24;
+/// That of macOS, which is the least. A longer one on the shelf must not keep a withdrawn file in the mirror.
+const LONGEST_PATH: usize = 1024;
 /// What a disk says of a sector that it cannot read.
 const EIO: i32 = 5;
 
@@ -87,9 +90,7 @@ impl Disk {
             let why = "withdrawn files must move to a folder beside this one, on the same disk: name a folder within it";
             return Err(refusal(&dir, why));
         }
-        let is_new = |name: &OsString| {
-            name == NOTES || name.to_str().is_some_and(sectionstore_os::names::is_litter)
-        };
+        let is_new = |name: &OsString| name == NOTES || name.to_str().is_some_and(is_litter);
         if !notes.join("mark").exists() && !list(&dir)?.keys().all(is_new) {
             return Err(refusal(&dir, "this is no mirror, and is not empty: name a new folder"));
         }
@@ -173,13 +174,11 @@ impl Disk {
         Ok(())
     }
 
-    /// Gives `to` the bytes of a `twin`, with no more room if the disk has hard links. Says whether `to` then exists,
-    /// durably. The caller verifies it.
-    pub fn lend(&self, twin: Option<&str>, to: &Path) -> bool {
-        let from = twin.map(|key| self.path(key));
-        if let Some(from) =
-            from.filter(|it| !to.exists() && it.symlink_metadata().is_ok_and(|it| it.is_file()))
-        {
+    /// Gives `to` the bytes at the key `twin`, with no more room if the disk has hard links. Says whether `to` then
+    /// exists, durably. The caller verifies it.
+    pub fn lend(&self, twin: &str, to: &Path) -> bool {
+        let from = self.path(twin);
+        if !to.exists() && from.symlink_metadata().is_ok_and(|it| it.is_file()) {
             fs::hard_link(&from, to).or_else(|_| fs::copy(&from, to).map(drop)).ok();
         }
         File::open(to).and_then(|file| where_possible(file.sync_data())).is_ok()
@@ -221,14 +220,19 @@ impl Disk {
         format!("{content:.DIGITS$}-{place:.DIGITS$}")
     }
 
-    pub fn shelve(&self, path: &Path, slot: &str) -> Result<(), Error> {
-        let to = self.shelf.join(slot).join(path.file_name().unwrap_or_default());
+    /// Gives its new path.
+    pub fn shelve(&self, path: &Path, slot: &str) -> Result<PathBuf, Error> {
+        let slot = self.shelf.join(slot);
+        let mut to = slot.join(path.strip_prefix(&self.dir).expect("it is in the mirror"));
+        if to.as_os_str().len() >= LONGEST_PATH {
+            to = slot.join(path.file_name().unwrap_or_default());
+        }
         self.step()?;
-        fs::create_dir_all(self.shelf.join(slot)).map_err(Error::at(&to))?;
+        fs::create_dir_all(sectionstore_os::folder_of(&to)).map_err(Error::at(&to))?;
         // A rename does nothing if the two are links to one file.
         fs::remove_file(&to).ok();
         self.step()?;
-        fs::rename(path, &to).map_err(Error::at(path))
+        fs::rename(path, &to).map_err(Error::at(path)).map(|()| to)
     }
 
     /// The names of the slots, by their first halves.
@@ -244,9 +248,22 @@ impl Disk {
         Ok(Slots(slots))
     }
 
-    /// What is in `slot`.
+    /// What is in `slot`. One that a kill has left empty is removed.
     pub fn on_shelf(&self, slot: &str) -> Option<PathBuf> {
-        Some(fs::read_dir(self.shelf.join(slot)).ok()?.next()?.ok()?.path())
+        let (mut folders, mut files, mut next) = (vec![self.shelf.join(slot)], Vec::new(), 0);
+        while let Some(folder) = folders.get(next).cloned() {
+            for (name, kind) in list(&folder).ok()? {
+                if kind.is_dir() { &mut folders } else { &mut files }.push(folder.join(name));
+            }
+            next += 1;
+        }
+        if files.is_empty() {
+            folders.iter().rev().for_each(|folder| _ = fs::remove_dir(folder));
+        }
+        // A desktop that shows the shelf may have added files.
+        files
+            .into_iter()
+            .min_by_key(|it| it.file_name().and_then(OsStr::to_str).is_some_and(is_litter))
     }
 
     /// Deletes a file on the shelf.
@@ -257,9 +274,10 @@ impl Disk {
 
     /// Removes the slot that `path` was in, if any.
     fn drop_slot(&self, path: &Path) -> Result<(), Error> {
-        if let Some(slot) = path.parent().filter(|it| it.parent() == Some(&self.shelf)) {
+        let is_in_slot = |it: &&Path| it.starts_with(&self.shelf) && *it != self.shelf;
+        for folder in path.ancestors().skip(1).take_while(is_in_slot) {
             self.step()?;
-            fs::remove_dir(slot).ok();
+            fs::remove_dir(folder).ok();
         }
         Ok(())
     }

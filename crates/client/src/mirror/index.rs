@@ -198,13 +198,17 @@ impl<'t> Tables<'t> {
         put(&mut self.versions, name, versions).and(self.set(STALE_LISTS))
     }
 
+    pub fn top(&self, name: &str) -> Result<Option<Top>> {
+        get(&self.tops, name)
+    }
+
     pub fn tops(&self) -> Result<Vec<(String, Top)>> {
         all(&self.tops)
     }
 
     /// Says that the top `name` is to hold what `link` has and `later` has not.
     pub fn aim(&mut self, name: &str, link: Link, later: Option<Link>) -> Result<()> {
-        let top = Top::aimed(get(&self.tops, name)?, link, later);
+        let top = Top::aimed(self.top(name)?, link, later);
         if top.planned != Planned::Done {
             put(&mut self.tops, name, &top).and(self.set(STALE_LISTS))?;
         }
@@ -322,7 +326,7 @@ impl<'t> Tables<'t> {
             }
             take(&mut self.files_of, chunk.0)?.iter().try_for_each(|key| self.mark(key))?;
             for name in take(&mut self.tops_of, chunk.0)? {
-                if let Some(top) = get::<Top>(&self.tops, &name)? {
+                if let Some(top) = self.top(&name)? {
                     put(&mut self.tops, &name, &Top { planned: Planned::Not, ..top })?;
                 }
             }

@@ -30,7 +30,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use futures_util::{StreamExt, TryFutureExt, stream};
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use sectionstore_protocol::{Address, Hash};
 
 use self::disk::Disk;
@@ -38,7 +38,7 @@ use self::index::{Index, Tables};
 pub use self::lists::{LEFT_OUT, checksum_line, escape};
 use self::plan::{Planned, Top, Versions};
 use crate::error::blocking;
-use crate::{CollectionVersion, Error, Link, Reader, TransferProgress};
+use crate::{CollectionVersion, Error, Link, Reader, TransferProgress, folder};
 
 /// Most versions differ in a few pages, and S3 makes thousands of them.
 const PLANS_AT_ONCE: usize = 32;
@@ -176,12 +176,31 @@ impl Run<'_> {
         .await?;
         match subject {
             Subject::Collection(newest) => self.follow(newest).await?,
-            Subject::Link(link) => {
-                let (name, link) = (link.to_string(), link.clone());
-                self.change(move |tables| tables.aim(&name, link, None)).await?;
-            }
+            Subject::Link(link) => self.take_up(link).await?,
         }
         self.plan_tops().await
+    }
+
+    /// A link that leads nowhere is not remembered, or every later run would miss it.
+    async fn take_up(&self, link: &Link) -> Result<(), Error> {
+        let (name, key) = (link.to_string(), link.to_string());
+        if self.look(move |tables| tables.top(&key)).await?.is_some() {
+            return Ok(());
+        }
+        let probe = async {
+            plan::ensure_within(&name, link, self.options.most_entries)?;
+            match link {
+                Link::Folder(folder) => {
+                    self.reader.page(&folder::Run::whole(*folder)).await.map(drop)
+                }
+                Link::File(file) => self.reader.read(file, 0..1).try_next().await.map(drop),
+            }
+        };
+        let link = link.clone();
+        match probe.await {
+            Ok(()) => self.change(move |tables| tables.aim(&name, link, None)).await,
+            Err(cause) => self.miss(name, cause),
+        }
     }
 
     /// Takes up the versions that are new.

@@ -164,12 +164,7 @@ impl Top {
     }
 
     pub async fn plan(&self, name: &str, reader: &Reader, most: u64) -> Result<Plan, Error> {
-        if let entries = self.link.entries()
-            && entries > most
-        {
-            let why = format!("it holds {entries} files and folders, and the limit is {most}");
-            return Err(refusal(name, format!("{why}: if you expect so many, raise --max-files")));
-        }
+        ensure_within(name, &self.link, most)?;
         let pages = Arc::new(Mutex::new(BTreeSet::new()));
         let read = pages.clone();
         let reader = &reader.clone().with_filter(move |page| {
@@ -203,6 +198,15 @@ impl Top {
         plan.pages = std::mem::take(&mut lock(&pages));
         Ok(plan)
     }
+}
+
+/// A few chunks can stand for millions of files.
+pub(super) fn ensure_within(top: &str, link: &Link, most: u64) -> Result<(), Error> {
+    let entries = link.entries();
+    let why = format!(
+        "it holds {entries} files and folders, and the limit is {most}: if you expect so many, add `--max-files {entries}`"
+    );
+    if entries <= most { Ok(()) } else { Err(refusal(top, why)) }
 }
 
 /// What `new` has at each key where `old` has something else. No key lies under another.

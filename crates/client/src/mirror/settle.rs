@@ -155,12 +155,9 @@ impl Run<'_> {
         let fetch = async |(twin, key, link): (Option<String>, String, FileLink)| {
             let path = self.folder.disk.incoming(&key, &link);
             let fetched = async {
-                let (key, to) = (key.clone(), path.clone());
-                let is_here = self.on_disk(move |Folder { disk, .. }| {
-                    disk.ensure_free(&key).map(|()| disk.lend(twin.as_deref(), &to))
-                });
                 let verified = async || Ok(self.hash(&path).await?.filter(|it| it.link == link));
-                if is_here.await?
+                if let Some((twin, to)) = twin.map(|twin| (twin, path.clone()))
+                    && self.on_disk(move |folder| Ok(folder.disk.lend(&twin, &to))).await?
                     && let Some(file) = verified().await?
                 {
                     return Ok(file);
@@ -234,7 +231,7 @@ impl Run<'_> {
         let mut named = Vec::new();
         for (slot, Shelved { key, link, is_taken_down }) in self.look(|it| it.shelved()).await? {
             match self.folder.disk.on_shelf(&slot) {
-                None => _ = std::fs::remove_dir(self.folder.disk.shelf.join(&slot)),
+                None => {}
                 Some(path) if is_taken_down => (self.tell)(Event::Shelved(key, path)),
                 Some(path) if self.has_twin(link).await? => {
                     self.on_disk(move |folder| folder.disk.erase(&path)).await?;
@@ -402,8 +399,9 @@ impl Folder {
             })?;
         }
         for (slot, path, _) in shelved {
-            disk.shelve(path, &slot)?;
-            touched.extend([folder_of(path).into(), disk.shelf.join(slot), disk.shelf.clone()]);
+            let to = disk.shelve(path, &slot)?;
+            let made = to.ancestors().skip(1).take_while(|it| it.starts_with(&disk.shelf));
+            touched.extend(made.chain([folder_of(path)]).map(Path::to_owned));
         }
         for step in &mut steps {
             if let Step::Place(from, key, _) = step {

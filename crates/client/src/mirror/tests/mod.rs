@@ -219,7 +219,14 @@ async fn of_names_that_a_disk_takes_for_one_the_second_is_missing_until_the_firs
         assert_eq!(archive.summed()["maps/box/page"], b"lower");
     }
     archive.edit([("box".into(), None)]).await;
-    assert_eq!(archive.run(PLAIN).await.0.missing, 0);
+    // For a second, FUSE remembers that something has answered to the other name.
+    for tries in 0.. {
+        if archive.run(PLAIN).await.0.missing == 0 {
+            break;
+        }
+        assert!(tries < 100 * clashes);
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
     let found = archive.summed();
     assert_eq!([&found["maps/Box/page"], &found["maps@2/box/page"]], [b"upper", b"lower"]);
 }
@@ -236,6 +243,42 @@ async fn a_version_beyond_the_limit_is_missing_and_takes_nothing_away() {
     archive.versions.push(archive.memory.save_version("maps", archive.versions.last(), &link));
     assert_eq!(archive.run(PLAIN).await.0.missing, 1);
     assert_eq!(archive.summed()["maps/page"], b"first");
+}
+
+#[tokio::test]
+async fn a_link_that_leads_nowhere_fails_only_its_own_run() {
+    let mut archive = Archive::new();
+    let page = archive.put("page", "first").await;
+    let elsewhere = Memory::new(1024).save_repetitive(&[3]);
+    for (link, missing) in [(elsewhere, 1), (page.clone(), 0)] {
+        let mirror = Mirror::open(&archive.dir(), Hash([1; 32])).unwrap();
+        let (reader, subject) = (archive.memory.reader(), Subject::Link(link));
+        let summary = mirror.update((&reader, BTreeSet::new()), &subject, PLAIN, &|_| {}).await;
+        assert_eq!(summary.unwrap().missing, missing);
+    }
+    assert_eq!(archive.run(PLAIN).await.0.missing, 0);
+    assert_eq!(archive.summed()[&page.to_string()], b"first");
+}
+
+#[tokio::test]
+async fn all_that_a_thief_withdraws_keeps_its_path_and_returns_although_no_node_has_it() {
+    let mut archive = Archive::new();
+    let pages = [archive.put("box/page", "first").await, archive.put("box/page", "second").await];
+    archive.run(PLAIN).await;
+    let before = archive.summed();
+    let all = Vec::from_iter(archive.memory.state().chunks.keys().copied());
+    archive.memory.state().taken_down.extend(all);
+    assert_eq!(archive.run(PLAIN).await.0.missing, 0);
+    let shelved =
+        archive.shelf().into_iter().map(|(path, it)| (path.split_once('/').unwrap().1.into(), it));
+    let expected = [("maps/box/page", "second"), ("maps@1/box/page", "first")];
+    assert_eq!(Files::from_iter(shelved), expected.map(|(key, it)| (key.into(), it.into())).into());
+
+    archive.memory.state().taken_down.clear();
+    archive.memory.state().unavailable.extend(pages.iter().flat_map(Link::top));
+    assert_eq!(archive.run(PLAIN).await.0.missing, 0);
+    assert_eq!(archive.summed(), before);
+    assert!(contents(&archive.home.path().join("m.withdrawn")).is_empty());
 }
 
 #[test]
