@@ -1,6 +1,6 @@
 # A withdrawn version moves files' times forward
 
-**Open.** An independent test of S3 found it in 0.4.0.
+**Narrowed in 0.6.0:** the guide's steps keep the times. It stays if the theft is undone in another way than by a whole `restore`, or past the note's limits. An independent test of S3 found it in 0.4.0.
 
 **How it showed.** After `restore` and `withdraw --written-by`, an untouched file had the time of the `restore`. `aws s3 sync` passed over a correction that had been made before.
 
@@ -21,5 +21,9 @@ A gateway could compare each version as it comes, but one that starts later coul
 
 So it only trades this bug for the worse one, and was taken out.
 
-**What is left to try.** The guide runs `restore` before the withdrawal, while the thief's versions can still be read. `restore` could then store which of the good version's paths any later version has changed, as hashes of path and link, so that no name of the thief's is kept.
-A gateway that cannot compare those versions would date only these paths anew. It must also keep the later times of objects that the thief wrote through S3. None of this is built. It would give attributes to every name that is restored.
+**The fix for the guide's steps.** The guide runs `restore` before the withdrawal, while the thief's versions can still be read. So `restore` now compares them, and gives its version a row with each path of the good version that any of them has changed (`s3/restored.rs`).
+A gateway that cannot compare one of those versions dates only these paths anew. The row has hashes of a path and its link, so it keeps no name of the thief's, and none that a later withdrawal hides. A thief can write such a row too, but the honest `restore` that follows is dated by its own.
+
+Only a restore over another grant's versions writes the row, as it gives the name attributes, which each later `put` then looks into. A seeded test has thieves with fast clocks, through `put` and S3, and `theft` in `s3_faults.py` runs on real processes.
+
+**What stays.** A theft that is undone by `rm`, `put` or a restore of a part gets no note, nor does one of over 1,000 versions or 2,000 paths. Those could get one too, but that is not built. Without a note, the argument above holds.

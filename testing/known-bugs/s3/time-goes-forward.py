@@ -1,6 +1,6 @@
-"""E9: a file from `put` has "its version's time". After takedowns.md's steps against a stolen grant, files that nobody has
-touched get the time of the `restore`. `aws s3 sync` then takes them for newer than a correction, and skips that.
-CONTROL=1 leaves the withdrawal out."""
+"""A file from `put` has "its version's time". If a thief's version is undone by `rm` and then withdrawn, files that nobody
+has touched get the time of the `rm`. `aws s3 sync` then takes them for newer than a correction, and skips that.
+CONTROL=1 undoes it by `restore`, as takedowns.md says."""
 from common import *
 
 url = network(gateways=1)[0]
@@ -19,10 +19,9 @@ Path("stolen").write_text(ss("steward", "grant", "--dir", "dev/steward", "--name
 Path("spam").write_text("buy now")
 ss("put", "spam", "--into", "sample/spam", "--grant", "stolen", "--no-wait")
 ss("steward", "revoke", "stolen", "--dir", "dev/steward", "--yes")
-ss("restore", f"sample@{good}", "--yes", "--no-wait")
-if not CONTROL:
-    ss("steward", "withdraw", "--written-by", "stolen", "--dir", "dev/steward", "--yes")
-    until(lambda: http(f"{url}/c/sample@{good + 1}/spam")[0] == 451)
+ss(*(["restore", f"sample@{good}"] if CONTROL else ["rm", "sample/spam"]), "--yes", "--no-wait")
+ss("steward", "withdraw", "--written-by", "stolen", "--dir", "dev/steward", "--yes")
+until(lambda: http(f"{url}/c/sample@{good + 1}/spam")[0] == 451)
 after = s3.head_object(**at("scans/page.txt"))["LastModified"]
 aws(url, "s3", "sync", "scans", "s3://sample/scans")
 wrong = [f"an untouched file's time moved from {before:%T} to {after:%T}"] * (after != before)

@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::TryStreamExt;
 use sectionstore_client::{
-    Attributes, Client, CollectionVersion, Difference, Edit, Error, Link, Publisher, Reader,
+    Attributes, Client, CollectionVersion, Difference, Edit, Error, Grant, Link, Publisher, Reader,
     UnsavedPages, escape, spelling,
 };
 use sectionstore_protocol::names::Head;
@@ -16,6 +16,9 @@ use sectionstore_protocol::notice::Takedowns;
 use super::EditTarget;
 use super::summary::MOST_DIFFERENCES;
 use crate::console::note;
+
+/// For reading the versions that a restore undoes.
+const NOTE_WITHIN: std::time::Duration = std::time::Duration::from_secs(20);
 
 /// Each reads the few pages on the way to a path.
 const VERSIONS_AT_ONCE: usize = 32;
@@ -34,7 +37,9 @@ pub enum CollectionChange {
     Restore {
         link: Link,
         path: String,
-        /// Those of its version.
+        /// The number of its version.
+        number: u64,
+        /// Those of that version.
         attributes: Option<Link>,
     },
     Move {
@@ -105,21 +110,31 @@ impl CollectionChange {
         Ok(Applied { edit, old, found })
     }
 
-    /// Gives a restored part the ETags and metadata that it had.
+    /// Gives a restored part the ETags and metadata that it had. A whole version gets a note for S3's times.
     pub(super) async fn bring_rows_back(
         &self,
-        (client, reader): (&Client, &Reader),
+        (client, reader, grant): (&Client, &Reader, &Grant),
         newest: Option<&CollectionVersion>,
         edit: &mut Edit,
     ) -> Result<()> {
-        if let Self::Restore { path, attributes, .. } = self
-            && !path.is_empty()
-        {
+        if let Self::Restore { path, number, attributes, .. } = self {
             // Rows that are taken down stay away. A node would only say that they are not there.
             let takedowns = client.takedowns().await?;
             let check =
                 move |chunk| takedowns.of(&chunk).map_or(Ok(()), |_| Err(Error::TakenDown(chunk)));
             let reader = reader.clone().with_filter(check);
+            if path.is_empty() {
+                if let Some(newest) = newest.filter(|it| it.link() != edit.link()) {
+                    let own = grant.public();
+                    let note =
+                        sectionstore_gateway::note_restore(&reader, (*number, newest), own, edit);
+                    // Versions that cannot be read must not stop the cure. S3 then dates all files anew.
+                    if !matches!(tokio::time::timeout(NOTE_WITHIN, note).await, Ok(Ok(()))) {
+                        edit.set_attributes(attributes.clone());
+                    }
+                }
+                return Ok(());
+            }
             let done =
                 Attributes::of(&reader, newest).bring_back(attributes.as_ref(), path, edit).await;
             done.context("not published, as its S3 metadata cannot be read (`cp` brings back the files alone)")?;
@@ -419,8 +434,12 @@ mod tests {
         let stamped = cast.grant_for("maps").version_above(&cast.network, 0, None, field.into(), 0);
         let changed = CollectionVersion::new(stamped.context("no version")?.version);
         assert_eq!(changed.link(), &link);
-        let change =
-            CollectionChange::Restore { link: link.clone(), path: String::new(), attributes: None };
+        let change = CollectionChange::Restore {
+            link: link.clone(),
+            path: String::new(),
+            number: 1,
+            attributes: None,
+        };
         let applied = change.apply_to(&reader, Some(&link), None).await?;
         for (newest, is_foreseen) in [(&base, true), (&changed, false)] {
             let versions = (Some(base.head()), Some(newest));

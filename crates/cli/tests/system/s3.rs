@@ -116,6 +116,11 @@ fn a_keys_time_goes_neither_back_nor_ahead_and_a_race_undoes_no_write() -> Resul
 }
 
 #[test]
+fn a_sync_sends_a_correction_after_a_theft_is_undone_and_withdrawn() -> Result<()> {
+    python("s3_faults.py", "theft")
+}
+
+#[test]
 fn rclone_fails_for_a_file_that_cannot_be_read_and_empties_no_folder() -> Result<()> {
     python("s3_faults.py", "lost_file")
 }

@@ -26,6 +26,7 @@ from s3_calls import (
     read,
     same,
     shell,
+    status,
     until,
 )
 
@@ -45,6 +46,27 @@ def two_gateways() -> None:
             assert ONE.head_object(**at("page"))["LastModified"].timestamp() <= time.time()
 
     list(ThreadPoolExecutor().map(write, [0, 1]))
+
+
+def theft() -> None:
+    def put(name: str, text: str, flags: str = "") -> None:
+        shell(f"printf {text} > {name}; sectionstore put {name} --into sample/scans/{name} --no-wait {flags}")
+
+    steward, keys = "--dir $DEV/steward", ["scans/page", "scans/forged"]
+    for name in ["page", "forged"]:
+        put(name, "1884")
+    good = newest()
+    shell(f"mkdir scans; printf 1885 > scans/page; sectionstore steward grant {steward} --name sample > stolen")
+    put("forged", "1905", "--grant stolen")
+    before = [ONE.head_object(**at(key))["LastModified"] for key in keys]
+    shell(f"sectionstore steward revoke stolen {steward} --yes; sectionstore restore sample@{good} --yes --no-wait")
+    shell(f"sectionstore steward withdraw --written-by stolen {steward} --yes")
+    until(lambda: status(f"{URLS[1]}/c/sample@{int(good) + 1}/") == "451")
+    # This gateway has compared no version yet.
+    after = [TWO.head_object(**at(key))["LastModified"] for key in keys]
+    assert after[0] == before[0] and after[1] > before[1], (before, after)
+    shell(f"aws --endpoint-url {URLS[1]} s3 sync scans s3://sample/scans")
+    same(read("scans/page"), b"1885")
 
 
 def times() -> None:

@@ -27,6 +27,7 @@ use unicode_normalization::UnicodeNormalization;
 use super::deletions;
 use super::marks::{Batches, MOST_MARKS, Marks};
 use super::object::Record;
+use super::restored::{self, Undone};
 
 const NAMES: usize = 1024;
 /// A version with more differences counts as a change of every file.
@@ -47,6 +48,8 @@ pub(super) struct Dates {
     /// `restore` can give a file an older row and leave its bytes. It keeps the later time, as it may have had
     /// other bytes between the two.
     pub dropped: DroppedRows,
+    /// The latest time of the versions that are known only by a restore's note. They may have added any path.
+    unread: u64,
 }
 
 /// The first time that a header can tell from `time`.
@@ -99,7 +102,7 @@ impl Dates {
             None => row,
         };
         let latest = self.marks.get(&String::from_iter(path.nfc())).map(|mark| mark.latest);
-        self.gone(path).max(own.max(latest).unwrap_or(0))
+        self.gone(path).max(own.max(latest).unwrap_or(0)).max(self.unread)
     }
 
     /// The latest time of anything that an undated version has replaced or removed at `path`.
@@ -236,15 +239,32 @@ impl Known {
         let mut steps = Vec::new();
         let start = self.go_back(reader, last, &mut steps).await;
         let mut dates = self.unless_unread(start).unwrap_or_default();
+        // The steps that have not been searched for a restore, and the last restore that was found.
+        let (mut later, mut undone) = (steps.clone(), None);
         let compare = |(previous, version): Step| async move {
             (patiently(|| changes(reader, previous.as_ref(), &version)).await, previous, version)
         };
         let mut compared =
             stream::iter(steps.into_iter().rev()).map(compare).buffered(VERSIONS_AT_ONCE);
         while let Some((mut changes, previous, version)) = compared.next().await {
-            if let (Err(Error::TooDifferent(_)), Some(before)) = (&changes, previous) {
+            if let (Err(Error::TooDifferent(_)), Some(before)) = (&changes, &previous) {
                 changes =
-                    dates.note_many(reader, &before, &version).await.map(|()| Changes::default());
+                    dates.note_many(reader, before, &version).await.map(|()| Changes::default());
+            }
+            if let Some(before) = previous.filter(|_| is_hidden(&changes)) {
+                if undone.as_ref().is_none_or(|(restore, _)| *restore < version.number()) {
+                    undone = next_restore(reader, &mut later, version.number()).await;
+                }
+                if let Some((_, undone)) = undone.as_ref().filter(|it| it.1.good < version.number())
+                {
+                    let change = |(path, link): &(String, Link)| {
+                        let (path, link) = (path.clone(), Some(link.clone()));
+                        (Difference { path, old: link.clone(), new: link }, Some(before.time_ms()))
+                    };
+                    let dropped = changes.map(|it| it.1).unwrap_or_default();
+                    changes = Ok((undone.paths.iter().map(change).collect(), dropped));
+                    dates.unread = dates.unread.max(before.time_ms());
+                }
             }
             let changes = self.unless_unread(changes).unwrap_or_else(|| everything(&version));
             dates.note(reader, &version, changes).await;
@@ -299,6 +319,34 @@ impl Known {
 
 /// The version before an undated one, and that one.
 type Step = (Option<CollectionVersion>, CollectionVersion);
+
+/// Whether a takedown hides what has changed in some folder.
+fn is_hidden(changes: &Result<Changes, Error>) -> bool {
+    let is_whole = |it: &Difference| {
+        matches!((&it.old, &it.new), (Some(Link::Folder(_)), Some(Link::Folder(_))))
+    };
+    match changes {
+        Ok((changes, _)) => changes.iter().any(|(difference, _)| is_whole(difference)),
+        Err(cause) => matches!(cause, Error::TakenDown(_)),
+    }
+}
+
+/// The number and the note of the first restore from version `number` on. It takes the steps up to that off `later`.
+async fn next_restore(
+    reader: &Reader,
+    later: &mut Vec<Step>,
+    number: u64,
+) -> Option<(u64, Undone)> {
+    while let Some((previous, version)) = later.pop() {
+        if let Some(previous) = previous.filter(|_| version.number() >= number)
+            && let Ok(Some(undone)) =
+                patiently(|| restored::read(reader, &previous, &version)).await
+        {
+            return Some((version.number(), undone));
+        }
+    }
+    None
+}
 
 async fn changes(
     reader: &Reader,

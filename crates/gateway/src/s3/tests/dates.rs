@@ -396,3 +396,58 @@ async fn puts_that_are_seconds_apart_have_their_own_seconds_after_two_fast_clock
     }
     assert!(seconds.is_sorted_by(|a, b| a < b), "they share a second");
 }
+
+#[tokio::test]
+async fn after_a_theft_is_undone_and_withdrawn_only_what_the_thief_has_changed_is_dated_anew() {
+    const PATHS: [&str; 6] = ["a", "b/c", "b/d/e", "b/d/f", "g/h", "i"];
+    for seed in 0..60 {
+        let (mut bucket, mut dice) = (Bucket::new(), fastrand::Rng::with_seed(seed));
+        for (at, path) in PATHS.into_iter().enumerate() {
+            match dice.bool() && seed % 2 == 0 {
+                true => bucket.send(path, path, 10_000 * (1 + at as u64)).await,
+                false => bucket.put(path, path, 10_000 * (1 + at as u64)).await,
+            }
+        }
+        let (reader, good) = (bucket.memory.reader(), bucket.versions[5].clone());
+        let mut latest = Vec::new();
+        for path in PATHS {
+            latest.push((bucket.time(path).await, false));
+        }
+        // The thief's clock is fast, and he may put the right bytes back himself.
+        for time in (0..dice.u64(1..5)).map(|step| 200_000 + 10_000 * step) {
+            let at = dice.usize(..6);
+            let text = if latest[at].1 && dice.bool() { PATHS[at] } else { &time.to_string() };
+            match dice.u8(..3) {
+                0 => bucket.put(&format!("b/d/spam-{time}"), "spam", time).await,
+                way => {
+                    match way == 1 && seed % 2 == 0 {
+                        true => bucket.send(PATHS[at], text, time).await,
+                        false => bucket.put(PATHS[at], text, time).await,
+                    }
+                    latest[at] = (bucket.time(PATHS[at]).await, true);
+                }
+            }
+        }
+        bucket.put("spam", "spam", 250_000).await;
+        let mut edit = Edit::new(&reader, Some(good.link()));
+        edit.set_attributes(good.attributes().cloned());
+        let own = sectionstore_protocol::PublicKey([7; 32]);
+        note_restore(&reader, (6, bucket.versions.last().unwrap()), own, &mut edit).await.unwrap();
+        let tops = bucket.versions[6..].iter().map(|it| it.link().top()[0]);
+        let withdrawn = Vec::from_iter(tops.filter(|top| *top != good.link().top()[0]));
+        bucket.publish(&edit, 100_000);
+
+        let check =
+            move |it| if withdrawn.contains(&it) { Err(Error::TakenDown(it)) } else { Ok(()) };
+        let (reader, newest) = (reader.with_filter(check), bucket.versions.last());
+        let dates = Calendar::new().at(&reader, newest).await;
+        for (path, (before, is_changed)) in PATHS.into_iter().zip(latest) {
+            let link = bucket.at(path).await.unwrap();
+            let row = Record::read(&Attributes::of(&reader, newest), path, &link).await.unwrap();
+            let time = dates.of(&reader, path, &link, row.map(|it| it.time)).await.unwrap();
+            let is_right = if is_changed { time > before } else { time == before };
+            assert!(is_right, "seed {seed}: {path} has {time} after {before}");
+        }
+        assert!(dates.seen(&reader, "spam", None, None).await >= 250_000);
+    }
+}
