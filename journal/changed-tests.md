@@ -971,3 +971,4 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | The gateway's tests of rclone's dots, lengths, types and dates, its line in `a_folder_of_100_000_files…`, and `a_mirror_under_another_user_agent…` | rclone's HTTP backend is refused, which a test asserts. The system tests of mirrors and the scenario `mirrored` run rclone through S3 with read-only keys, and compare the same trees. | not yet |
 | `known-bugs/s3/valid-calls-are-refused.py` | Its disposition is now a passing case of `odd_headers`. The long key is a stated limit, whose error `standards` asserts. | not yet |
 | `known-bugs/s3/time-goes-forward.py` | Its case is now its control, and passes as `theft` in `s3_faults.py`. It is still expected to fail with `rm` in place of `restore`. | not yet |
+| `upgrade` in `s3_calls.py` | Deleted with the refusal that it tested, which only kept a name open to running programs of 0.3.0. | not yet |

@@ -97,7 +97,7 @@ fn conditions_ranges_and_other_sites_are_answered_as_http_has_it() -> Result<()>
 
 #[test]
 fn nothing_damaged_lost_or_revoked_gets_into_an_object() -> Result<()> {
-    boto3("upgrade damage revoked")
+    boto3("damage revoked")
 }
 
 #[test]

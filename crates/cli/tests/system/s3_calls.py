@@ -354,14 +354,6 @@ def one_part(s3: Any, key: str, body: bytes) -> tuple[dict[str, str], dict[str, 
     return upload, {**upload, "MultipartUpload": {"Parts": [part]}}
 
 
-def upgrade() -> None:
-    """It needs a name that S3 has not written to yet."""
-    for protocol, expected in [(4, "403 AccessDenied"), (5, "ok")]:
-        shell(f"sectionstore steward require-protocol {protocol} --dir $DEV/steward")
-        with gateway("--s3", f"{os.environ['DEV']}/dev.json") as url:
-            same(outcome(client(url).put_object, **at("first")), expected)
-
-
 def damage() -> None:
     body, dev = os.urandom(1000), Path(os.environ["DEV"])
     with gateway("--s3", str(dev / "dev.json")) as url:
