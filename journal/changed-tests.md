@@ -972,3 +972,5 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `known-bugs/s3/valid-calls-are-refused.py` | Its disposition is now a passing case of `odd_headers`. The long key is a stated limit, whose error `standards` asserts. | not yet |
 | `known-bugs/s3/time-goes-forward.py` | Its case is now its control, and passes as `theft` in `s3_faults.py`. It is still expected to fail with `rm` in place of `restore`. | not yet |
 | `upgrade` in `s3_calls.py` | Deleted with the refusal that it tested, which only kept a name open to running programs of 0.3.0. | not yet |
+| `a_signed_file_is_void_once_another_copy_has_signed_with_the_key_and_a_ticket` (expected failure), `no_command_hands_over_a_signed_file_that_a_later_notice_has_overtaken` | The first is now `…_with_the_key_at_hand_or_offline`, and passes: the command refuses, and with `--overrule` outranks the file. The second deletes the key's note where it gave `--overrule`, as that option would now void the file that it needs. | not yet |
+| `ticket-lacks-new-contacts-after-require-protocol.py` | Deleted, as no fix is possible. `a_ticket_that_lacks_the_new_notice_is_not_said_to_spread_it` holds that the command says so. | not yet |

@@ -1,5 +1,7 @@
 # A signed file outlasted a later notice
 
+**Closed in 0.6.0 for notices.** The root's next notice [voids a dropped file](../signing-on-the-head.md#what-was-built) from any folder, unless the key has lost its note. The rest is the history.
+
 Found by a reading of the journal and the manual, at 71c9db53.
 
 **How it showed.** A purge or a change of key that was signed and dropped outranked the root's later notices, so its holder could undo those. An old folder that signed again on top of it passed our commands' check too. Any other dropped file tied with the next notice, and a hash chose.

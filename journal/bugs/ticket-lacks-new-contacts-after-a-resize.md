@@ -1,5 +1,7 @@
 # A ticket lacks new contacts after an offline `resize`
 
+**No fix is possible,** and it is listed as a limit: see [the argument](../signing-on-the-head.md#what-has-no-fix). It now also follows an offline `home`, `zones` or `put-via`. The rest is the history.
+
 Found by an independent test of the mends.
 
 **How it showed.** After an offline `resize` has been announced, offline `contacts` no longer reach the folder's ticket. The command says so.

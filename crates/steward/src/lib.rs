@@ -4,6 +4,7 @@
 //! binary's `steward` commands gather the facts, ask here, and then sign, deliver and print.
 
 pub mod copies;
+pub mod files;
 pub mod grants;
 pub mod named;
 pub mod revocation;

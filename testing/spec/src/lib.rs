@@ -6,6 +6,7 @@
 pub mod confirmation;
 pub mod deletion;
 pub mod history;
+pub mod notices;
 pub mod refounding;
 pub mod seats;
 pub mod succession;

@@ -124,6 +124,8 @@ pub struct Steward {
     pub signed_by: Option<Root>,
     /// Whether this command is `purge --undo`, which alone may deliver a shorter list of purged chunks.
     pub undoes_purge: bool,
+    /// Whether the steward has said that this folder is right where the network or the root's note differs.
+    pub overrules: bool,
 }
 
 /// The first node of a new network.
@@ -218,6 +220,7 @@ impl Steward {
                 stored,
                 signed_by: None,
                 undoes_purge: false,
+                overrules: false,
             },
             invite,
         ))
@@ -268,6 +271,7 @@ impl Steward {
             stored,
             signed_by: None,
             undoes_purge: false,
+            overrules: false,
         })
     }
 
@@ -384,14 +388,18 @@ impl Steward {
         Ok(self.notices.outbid_steward(&self.network, &self.key.secret, theirs)?)
     }
 
-    /// Signs a `change` that leaves alone what is revoked and withdrawn. If this command has seen the network's
-    /// notices, no old copy's ticket can undo it.
+    /// Signs a `change` that leaves alone what is revoked and withdrawn. No old copy's ticket can undo it.
     pub fn change_settings(&mut self, change: impl FnOnce(&mut StewardNotice)) -> Result<()> {
-        let amend = match self.has_looked() {
-            true => Notices::amend_steward_settings,
-            false => Notices::amend_steward_slightly,
-        };
-        Ok(amend(&mut self.notices, &self.network, &self.key.secret, change)?)
+        Ok(self.notices.amend_steward_settings(&self.network, &self.key.secret, change)?)
+    }
+
+    /// The same, but without the network it takes the one step that a ticket may carry. Nodes that need the new
+    /// relays may hear of them in no other way.
+    pub fn change_relays(&mut self, change: impl FnOnce(&mut StewardNotice)) -> Result<()> {
+        if self.has_looked() {
+            return self.change_settings(change);
+        }
+        Ok(self.notices.amend_steward_slightly(&self.network, &self.key.secret, change)?)
     }
 
     /// Whether this command has seen the network's notices.

@@ -342,7 +342,7 @@ impl NameRelays {
         let list = self.relays.iter().map(|given| words::parse("relay", given));
         let list: Vec<Relay> = list.collect::<Result<_>>()?;
         let sign = |steward: &mut Steward| {
-            steward.change_settings(|notice| {
+            steward.change_relays(|notice| {
                 for old in notice.relays.iter().filter(|old| !list.contains(old)) {
                     note(format_args!(
                         "The relay at {} is dropped, as it is not named.",

@@ -116,8 +116,8 @@ impl ReplaceKey {
             self.announcement.look(&mut steward, look).await?;
         theirs.merge(&steward.network, &adopted);
         root.trust(&theirs);
-        let overrules = self.announcement.overrule || self.announcement.lift;
-        steward.ensure_follows(&theirs.root_alone(), overrules)?;
+        root.overrules = steward.overrules;
+        steward.ensure_follows(&theirs.root_alone(), steward.overrules)?;
         if is_stewards {
             // Those may be a thief's, so they are only named.
             let stewards =

@@ -84,6 +84,7 @@ impl Sign {
             release::show_checksums(folder)?;
         }
         let new_key = self.name_keys(&mut draft)?;
+        signer.void_last_file(&mut draft, self.overrule)?;
         let [changes, rest] = describe(&draft, &network)?;
         self.copy.ensure_holds(&self.folder.dir, &draft)?;
         note(format_args!(

@@ -2,12 +2,13 @@
 //!
 //! Each notice takes all over from the one that it follows. So one that follows an old notice brings back old
 //! settings, and with no network only this note can tell. It cannot tell whether the last file that was signed
-//! has been delivered, or dropped.
+//! has been delivered, or dropped: a person says that with `--overrule`, and the next notice then voids it.
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use sectionstore_protocol::{Network, Notices, SecretKey, codec};
+use sectionstore_steward::files::purges_to_void;
 
 use super::folder::RootKey;
 use super::steps::{Draft, Signatures};
@@ -73,6 +74,21 @@ impl Signer {
         Ok(())
     }
 
+    /// Has `draft` outrank the last notice that was signed. If it does not already, that needs the steward to `overrule`.
+    pub fn void_last_file(&self, draft: &mut Draft, overrule: bool) -> Result<()> {
+        let next = draft.sign(&self.network, &self.key)?.notices;
+        let Some(purges) = purges_to_void(&next, &self.signed) else { return Ok(()) };
+        ensure!(
+            overrule,
+            "the root key has signed a notice {} that this folder does not know of, and that could undo this one. If \
+             it was delivered, use --ticket, once its nodes are back. If it never was, void it with --overrule, as in \
+             `steward contacts`",
+            self.signed.versions().root.number
+        );
+        draft.next.purges = purges;
+        Ok(())
+    }
+
     /// Warns if `draft` would undo the last file that was signed, had that been delivered.
     pub fn warn_of_last_file(&self, draft: &Draft) {
         if draft.last.versions().root < self.signed.versions().root {
@@ -91,7 +107,6 @@ impl Signer {
 
     /// With `is_carried`, the notice goes into a file.
     pub fn sign(&self, draft: &Draft, is_carried: bool) -> Result<Signatures> {
-        self.ensure_newest(draft)?;
         let signatures = draft.sign(&self.network, &self.key)?;
         if is_carried {
             self.write([&draft.last, &signatures.notices]);

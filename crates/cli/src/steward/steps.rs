@@ -76,6 +76,8 @@ pub struct Root {
     network: Network,
     dir: PathBuf,
     step: Step,
+    /// Whether the steward has said that what the key has last signed, for another folder, was never delivered.
+    pub overrules: bool,
 }
 
 enum Step {
@@ -102,12 +104,13 @@ impl RootSteps {
             (_, Some(file)) => Step::Deliver(read(SIGNED, file)?),
             _ => Step::All(Signer::open(&self.key, dir, network)?.into()),
         };
-        Ok(Root { network: network.clone(), dir: dir.into(), step })
+        Ok(Root { network: network.clone(), dir: dir.into(), step, overrules: false })
     }
 
     /// Gives the `steward` the root's next notice: the last one, with `change`. The caller stores it.
     pub fn amend(&self, steward: &mut Steward, change: impl FnOnce(&mut RootNotice)) -> Result<()> {
         let mut root = self.open(&steward.dir, &steward.network)?;
+        root.overrules = steward.overrules;
         if steward.has_looked() {
             root.trust(&steward.notices);
         }
@@ -144,7 +147,7 @@ impl Root {
         let purges = read_count(&self.dir.join(PURGES_FILE))?;
         let number: u64 = read_number(&self.dir.join(NUMBER_FILE))?;
         if let Some(gathered) = self.gathered() {
-            next.purges = gathered.next.purges.min(purges.max(next.purges));
+            next.purges = gathered.next.purges;
         } else if purges > next.purges || number > last.versions().root.number {
             next.purges = next.purges.max(purges).saturating_add(1);
         }
@@ -153,7 +156,11 @@ impl Root {
     }
 
     /// The second half.
-    pub fn sign(&self, draft: Draft, notices: &mut Notices) -> Result<Signatures> {
+    pub fn sign(&self, mut draft: Draft, notices: &mut Notices) -> Result<Signatures> {
+        if let Step::All(signer) = &self.step {
+            signer.ensure_newest(&draft)?;
+            signer.void_last_file(&mut draft, self.overrules)?;
+        }
         let (path, purges) =
             (self.dir.join(PURGES_FILE), draft.next.purges_after(draft.last.root()));
         if purges > read_count(&path)? {

@@ -369,11 +369,12 @@ fn a_change_of_key_outranks_one_that_was_signed_before_and_never_delivered() -> 
 #[test]
 fn no_command_hands_over_a_signed_file_that_a_later_notice_has_overtaken() -> Result<()> {
     let staff = Staff::new()?;
-    // The later notice comes from a copy that knows of no such file, and so does not outrank it.
+    // The later notice comes from a copy, and a key, that know of no such file, and so does not outrank it.
     staff.office.script("cp -a steward other")?;
     staff.sign("replace-key service")?;
     staff.office.script("mv steward old; mv other steward; mv draft late")?;
-    assert!(staff.sign_with("require-protocol 4", "--overrule")?.contains("requires protocol 4"));
+    staff.safe.script("rm root-key.newest")?;
+    assert!(staff.sign("require-protocol 4")?.contains("requires protocol 4"));
     staff.office.run("steward require-protocol 4 --deliver draft")?;
     let before = staff.notices()?;
 
@@ -441,19 +442,29 @@ fn the_signer_refuses_a_file_that_skips_the_last_one_which_was_delivered() -> Re
     Ok(())
 }
 
-/// That copy cannot tell it from one that was delivered to nodes which are away.
+/// That copy cannot tell it from one that was delivered to nodes which are away, so it must be told.
 #[test]
-#[should_panic(expected = "the undelivered file outranks the later notice")]
-fn a_signed_file_is_void_once_another_copy_has_signed_with_the_key_and_a_ticket() {
-    let staff = Staff::new().unwrap();
-    staff.office.script("cp -a steward dropped").unwrap();
-    staff.sign("replace-key service --dir dropped").unwrap();
-    let key = staff.safe.path("root-key");
-    staff.office.run(&format!("steward contacts --none --root-key {}", key.display())).unwrap();
-    let deliver = "steward replace-key service --dir dropped --deliver draft";
-    staff.office.script(&format!("env -u SECTIONSTORE_TICKET sectionstore {deliver}")).unwrap();
-    let [later, dropped] = ["steward", "dropped"].map(|dir| rank(&staff.office, dir).unwrap());
-    assert!(later > dropped, "the undelivered file outranks the later notice");
+fn a_signed_file_is_void_once_another_copy_has_signed_with_the_key_at_hand_or_offline() -> Result<()>
+{
+    for is_at_hand in [true, false] {
+        let staff = Staff::new()?;
+        staff.office.script("cp -a steward dropped")?;
+        staff.sign("replace-key service --dir dropped")?;
+        staff.office.script("mv draft late")?;
+        if is_at_hand {
+            let key = staff.safe.path("root-key");
+            let line = format!("steward contacts --none --root-key {}", key.display());
+            staff.fails(&line, "void it with --overrule");
+            staff.office.run(&format!("{line} --overrule"))?;
+        } else {
+            staff.in_three_steps_with("contacts --none", "--overrule", "under 1 purge")?;
+        }
+        let deliver = "steward replace-key service --dir dropped --deliver late";
+        staff.office.script(&format!("env -u SECTIONSTORE_TICKET sectionstore {deliver}"))?;
+        let [later, dropped] = [rank(&staff.office, "steward")?, rank(&staff.office, "dropped")?];
+        assert!(later > dropped, "the undelivered file outranks the later notice");
+    }
+    Ok(())
 }
 
 #[test]
@@ -563,7 +574,6 @@ fn the_ticket_gets_new_contacts_once_an_offline_resize_is_announced() -> Result<
 }
 
 #[test]
-#[should_panic(expected = "the old setting is back")]
 fn an_old_folders_ticket_does_not_drop_the_home_region() {
     let script = "sectionstore steward home --abroad far
                   for _ in 1 2; do sectionstore steward relays --none --dir old; done";
