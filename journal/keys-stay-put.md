@@ -31,3 +31,22 @@ We first thought that a key made at the signer ends the matter. But the thief ca
 
 A thief of the gathering machine can put honest chunks into a purge. Only the network says whose a chunk is, and the signer hears of the network only through that machine. So two networks, in one of which the chunks are the withdrawn record's, give the signer the same file, and no rule there can tell them apart.
 The purge's copy makes that recoverable. The same holds for the evidence of `clear-alarm`.
+
+## A re-founding that cannot lie in wait
+
+A signed re-founding was good for ever. Nodes cannot refuse a late one, as they cannot tell it from one that was delivered while they were away. So the *file* must be incomplete instead.
+
+A node that is asked now signs only an *offer*. With the order, the root signs a *summons* for each new elder and the slot of its offer. At delivery each elder turns that into its consent, if it is still at that slot and still lacks a quorum.
+The entry's format and its checks are as before, so older programs obey it. One request is new.
+
+| question | answer |
+|---|---|
+| Why not summon without a slot? | The file would work in any later outage. |
+| What about elders that lie? | They could void each order by deciding an entry. So a node with `--refound-after 0` takes a summons for any slot, for as long as it runs so. |
+
+**Test.** `a_signed_order_that_was_never_delivered_gets_no_consent_once_its_section_has_gone_on`
+
+**Cost.** Every new elder must still be there at delivery, and must not have restarted. If nodes come and go every 50 hours, one of 43 has gone after ten minutes one time in seven, and after an hour more often than not. Staff then gather and sign again, with no new wait for those that have stayed.
+
+**What has no fix.** Whoever has the file while the section is still stopped can collect the consents, and keep the whole entry. For each node that is the same as a delivery whose last message is slow, which it must obey.
+A consent names its slot and not its order, as the entry's format has it. So consents to a later order, which every node sees, can complete a dropped one that seats only those nodes. That one has the lower number, and yields wherever the later one reaches.

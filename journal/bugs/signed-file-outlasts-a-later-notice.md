@@ -1,6 +1,6 @@
 # A signed file outlasted a later notice
 
-**Closed in 0.6.0 for notices.** The root's next notice [voids a dropped file](../signing-on-the-head.md#what-was-built) from any folder, unless the key has lost its note. The rest is the history.
+**Closed in 0.6.0, but for two cases that have no fix.** A dropped re-founding is [void once its section goes on](../keys-stay-put.md#a-re-founding-that-cannot-lie-in-wait), unless its holder has begun to deliver it. The root's next notice [voids a dropped file](../signing-on-the-head.md#what-was-built) from any folder, unless the key has lost its note. The rest is the history.
 
 Found by a reading of the journal and the manual, at 71c9db53.
 

@@ -149,7 +149,7 @@ impl From<&Request> for Kind {
             Request::Join(_) => Self::Join,
             Request::Publish(_) | Request::BringBack(_) => Self::MemberRequest,
             Request::OwnVotes => Self::OwnVotes,
-            Request::Confirm { .. } | Request::Consent => Self::Confirm,
+            Request::Confirm { .. } | Request::Consent | Request::ConsentTo(_) => Self::Confirm,
             Request::Read { .. } => Self::Read,
             Request::Write { .. }
             | Request::Custody(

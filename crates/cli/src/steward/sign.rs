@@ -272,18 +272,3 @@ fn mutants_of_a_draft_are_refused_or_have_another_fingerprint() {
         codec::decode::<(Draft, steps::Signatures)>(bytes).is_ok()
     });
 }
-
-#[test]
-#[should_panic(expected = "the dropped re-founding is obeyed")]
-fn a_signed_refounding_that_was_never_delivered_is_void_once_the_root_signs_anything_else() {
-    use sectionstore_protocol::history::{Batch, Change, Section};
-
-    let (mut cast, mut later) =
-        (sectionstore_protocol::testing::Cast::new(<_>::default()), Notices::default());
-    let (_, section) = cast.grow(&Section::genesis(&cast.network), 1..5);
-    let dropped = cast.proposal(&section, 1..5).approve(&cast.network, cast.root(), 1).unwrap();
-    later.amend_root(&cast.network, cast.root(), |notice| notice.purges = 1).unwrap();
-    let adoption = Change::Batch(Batch { notices: Some(later.brief().into()), ..Batch::default() });
-    let obeyed = cast.decide(&section, adoption).1[0].advance(&cast.network, &dropped);
-    assert!(obeyed.is_err(), "the dropped re-founding is obeyed");
-}

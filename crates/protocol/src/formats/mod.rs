@@ -213,7 +213,10 @@ fn every_variant_of_what_is_sent_or_stored_has_its_committed_bytes() {
     check_messages(fixtures, "replies", &messages::replies(&parts));
     check(fixtures, "replies-5", &[forked(&parts)]);
     let ages = wire::Request::VersionAges("census".parse().unwrap());
-    check(fixtures, "requests-6", &[ages, wire::Request::Knock]);
+    let (cast, slot) = (&parts.cast, parts.section.slot());
+    let summons =
+        crate::history::Summons::new(&cast.network, cast.root(), key("node", 1).public(), slot);
+    check(fixtures, "requests-6", &[ages, wire::Request::Knock, wire::Request::ConsentTo(summons)]);
     let age = wire::VersionAge { number: 3, age: std::time::Duration::from_millis(1500) };
     let knocked =
         wire::Response::Knocked { socket: ([192, 0, 2, 1], 7000).into(), is_answered: true };

@@ -36,6 +36,7 @@ pub use entry::{
 };
 pub use refounding::{
     Candidate, Consent, JUMP, Refounding, RefoundingApproval, RefoundingProposal, SignedConsent,
+    Summons,
 };
 pub use rules::Invalid;
 pub use state::{Departure, Member, Role, Section, State, Tip};

@@ -4,6 +4,9 @@
 //! the last entry may be gone. It brings a whole state. In place of a certificate it has a
 //! [`RefoundingApproval`]: the root's signature, and the consent of each node that it seats.
 //!
+//! A node gives that consent only when it is shown the root's [`Summons`], for the slot that it is still at. Before,
+//! it makes an *offer*, which no map accepts. So an order that nobody delivers is void once its section goes on.
+//!
 //! The root numbers its re-foundings across the network, and number n starts at generation
 //! n × [`JUMP`]. Elders cannot count past such a multiple, so a re-founding outranks all that the old
 //! elders have signed or will sign, and each party can obey it without knowing what it replaces.
@@ -32,7 +35,45 @@ impl Statement for Consent {
     const PURPOSE: &'static str = "consent";
 }
 
-/// A [`Consent`] with its signature.
+/// A node's statement that it would give that [`Consent`] if it were summoned.
+#[derive(Serialize)]
+struct Offer(Slot);
+
+impl Statement for Offer {
+    const PURPOSE: &'static str = "offer";
+}
+
+/// The root's statement that it has signed an order on this node's [`Offer`].
+#[derive(Serialize)]
+struct Summoning(PublicKey, Slot);
+
+impl Statement for Summoning {
+    const PURPOSE: &'static str = "summons";
+}
+
+/// What has a node turn its offer into a consent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summons {
+    /// That of the offer.
+    pub slot: Slot,
+    /// The root's.
+    pub signature: Signature,
+}
+
+impl Summons {
+    /// Has `root` summon the `node` that has made an offer at `slot`.
+    pub fn new(network: &Network, root: &SecretKey, node: PublicKey, slot: Slot) -> Self {
+        Self { slot, signature: network.sign(root, &Summoning(node, slot)) }
+    }
+
+    /// Whether the root has signed it for `node`.
+    #[track_caller]
+    pub fn verify(&self, network: &Network, node: PublicKey) -> bool {
+        network.verify(&network.genesis().root, &Summoning(node, self.slot), &self.signature)
+    }
+}
+
+/// A [`Consent`] with its signature, or the offer of one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedConsent {
     /// The slot after the last entry that the node has.
@@ -47,7 +88,12 @@ impl SignedConsent {
         Self { slot, signature: network.sign(key, &Consent(slot)) }
     }
 
-    /// Whether `key` signed it.
+    /// Signs only the offer of one.
+    pub fn offer(network: &Network, key: &SecretKey, slot: Slot) -> Self {
+        Self { slot, signature: network.sign(key, &Offer(slot)) }
+    }
+
+    /// Whether `key` signed it, and not as an offer.
     #[track_caller]
     pub fn verify(&self, network: &Network, key: &PublicKey) -> bool {
         network.verify(key, &Consent(self.slot), &self.signature)
@@ -59,15 +105,18 @@ impl SignedConsent {
 pub struct Candidate {
     /// Proves its address, its key and its zone.
     pub join: Join,
-    /// Its consent.
+    /// Its consent, or its offer.
     pub consent: SignedConsent,
 }
 
 impl Candidate {
-    /// Whether it is invited, and consents.
+    /// Whether it is invited, and consents or offers to.
     #[track_caller]
     pub fn verify(&self, network: &Network) -> bool {
-        self.join.verify(network) && self.consent.verify(network, &self.join.key)
+        let Self { join, consent } = self;
+        join.verify(network)
+            && (consent.verify(network, &join.key)
+                || network.verify(&join.key, &Offer(consent.slot), &consent.signature))
     }
 }
 
@@ -160,6 +209,8 @@ impl RefoundingProposal {
 
     /// Has the `root` approve it. The `number` must be higher than any that the root has used. The section
     /// starts under this program's rules, so every candidate must know them.
+    ///
+    /// Maps obey it only once each elder's offer has [become a consent](Entry::add_consent).
     pub fn approve(
         &self,
         network: &Network,
@@ -356,6 +407,14 @@ fn has_obeyed(kept: &BTreeSet<Refounding>, until: Generation, number: u32, prefi
 }
 
 impl Entry {
+    /// Puts the `consent` of the elder with this `key` in the place of its offer, if this is a re-founding.
+    pub fn add_consent(&mut self, key: &PublicKey, consent: SignedConsent) {
+        let Certified { header, approval, .. } = Arc::make_mut(&mut self.certified);
+        let consents = approval.iter_mut().flat_map(|it| &mut Arc::make_mut(it).consents);
+        let seated = header.authority.seats.iter().zip(consents);
+        seated.filter(|(seat, _)| seat.key == *key).for_each(|(_, own)| *own = consent);
+    }
+
     /// The section that this entry starts, if it is a re-founding. Checks no signature.
     pub fn refounded(&self) -> Option<Section> {
         let Change::Refound(state) = &*self.change else { return None };

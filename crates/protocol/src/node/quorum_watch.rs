@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::history::{Candidate, Certified, Join, Section, SignedConsent, Slot};
+use crate::history::{Candidate, Certified, Join, Section, SignedConsent, Slot, Summons};
 use crate::io::{CallId, CallResult, Context, Part, earliest};
 use crate::map::Map;
 use crate::wire::{ConsentStatus, NoteBody, Reply, Request, Response};
@@ -90,13 +90,14 @@ impl QuorumWatch {
         }
     }
 
-    /// Answers [`Request::Consent`].
+    /// Answers [`Request::Consent`], or with its `summons` a [`Request::ConsentTo`].
     pub fn consent_status(
         &mut self,
         cx: &mut Context,
         invite: &Invite,
         own: &Contact,
         slot: Slot,
+        summons: Option<Summons>,
     ) -> Response {
         if !self.patience.is_zero() {
             let quorum_check =
@@ -111,7 +112,11 @@ impl QuorumWatch {
         // No elder is there to say where its packets come from. A member keeps the zone that it has.
         let zone = invite.zone.unwrap_or(Zone::Unknown);
         let join = Join::new(cx.network, invite, cx.key, zone, cx.section.generation);
-        let consent = SignedConsent::new(cx.network, cx.key, slot);
+        // Lying elders could otherwise void every order, by deciding entry after entry.
+        let is_due = |it: &Summons| it.slot == slot || self.patience.is_zero();
+        let summons = summons.filter(|it| is_due(it) && it.verify(cx.network, cx.key.public()));
+        let sign = if summons.is_some() { SignedConsent::new } else { SignedConsent::offer };
+        let consent = sign(cx.network, cx.key, slot);
         Response::ConsentStatus(ConsentStatus::Consents(Box::new((
             Candidate { join, consent },
             own.clone(),

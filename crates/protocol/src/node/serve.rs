@@ -96,13 +96,16 @@ impl Node {
             }
             Request::VersionAges(name) => Response::VersionAges(self.version_ages.of(now, &name)),
             // Those who consent may be seated.
-            Request::Consent if chain.knows_rules() => {
+            Request::Consent | Request::ConsentTo(_) if chain.knows_rules() => {
+                let summons = if let Request::ConsentTo(it) = request { Some(it) } else { None };
                 let (invite, own) = (chain.identity.invite.clone(), self.directory.own());
                 let slot = consent_slot(&chain.section, self.cleared_at, self.consent_nonce);
-                self.quorum_watch.consent_status(&mut chain.cx(now), &invite, own, slot)
+                self.quorum_watch.consent_status(&mut chain.cx(now), &invite, own, slot, summons)
             }
             // A driver with real sockets knocks by itself.
-            Request::Consent | Request::Knock => Response::Refused(Refusal::NotResponsible),
+            Request::Consent | Request::ConsentTo(_) | Request::Knock => {
+                Response::Refused(Refusal::NotResponsible)
+            }
             Request::Refound { entry, contacts } => {
                 self.take_refounding(now, &entry, contacts);
                 Response::Noted

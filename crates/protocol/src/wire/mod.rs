@@ -27,7 +27,7 @@ use crate::contact::NodeInfo;
 use crate::crypto::Statement;
 use crate::history::{
     Candidate, Certified, Entry, Equivocation, Generation, Invalid, Join, MemberRequest, Report,
-    Slot, Tip,
+    Slot, Summons, Tip,
 };
 use crate::map::Correction;
 use crate::names::{Name, StampedVersion};
@@ -165,6 +165,9 @@ pub enum Request {
     VersionAges(Name),
     /// A member asks for a packet from a new port to its own signed socket. Gives [`Response::Knocked`]. From protocol 6.
     Knock,
+    /// A [`Self::Consent`] whose answer has the consent itself, and not only an offer, if the summons still holds.
+    /// From protocol 6.
+    ConsentTo(Summons),
 }
 
 /// The requests that a node passes on. Their answers are signed, or count for nothing, so it need not be trusted.
@@ -234,7 +237,9 @@ impl Request {
                 Priority::Reader
             }
             Self::Read { .. } | Self::Write { .. } => Priority::Reader,
-            Self::Consent | Self::Refound { .. } | Self::Knock => Priority::Reader,
+            Self::Consent | Self::ConsentTo(_) | Self::Refound { .. } | Self::Knock => {
+                Priority::Reader
+            }
             Self::Publish(_) | Self::BringBack(_) | Self::VersionAges(_) => Priority::Reader,
             Self::Entries { .. } => Priority::Spare,
             Self::Custody(request) => request.priority(),
@@ -324,7 +329,7 @@ pub enum ConsentStatus {
     HasQuorum,
     /// It will consent if no quorum answers it for this much longer.
     Waits { seconds: u64 },
-    /// It consents, and can be reached like this.
+    /// It consents or offers to, and can be reached like this.
     Consents(Box<(Candidate, Contact)>),
 }
 

@@ -1,7 +1,9 @@
 //! A section whose quorum is gone for good is re-founded.
 
 use sectionstore_protocol::client::ReadError;
-use sectionstore_protocol::history::{Entry, JUMP, RefoundingProposal, Section};
+use sectionstore_protocol::history::{
+    Candidate, Entry, JUMP, RefoundingProposal, Section, Summons,
+};
 use sectionstore_protocol::node::REFOUND_AFTER;
 use sectionstore_protocol::wire::{ConsentStatus, Note, NoteBody, Reply, Request, Response};
 use sectionstore_protocol::{Address, Contact, Hash, Prefix};
@@ -40,10 +42,25 @@ fn sign(
         let ConsentStatus::Consents(said) = consent_status else {
             panic!("{node:?} says {consent_status:?}")
         };
-        proposal.candidates.push(said.0);
+        let summons = summons(world, &said.0);
+        proposal.candidates.push(summon(world, *node, summons).expect("it has just offered to"));
         contacts.push(said.1);
     }
     (proposal.approve(world.network(), world.cast().root(), number).unwrap(), contacts)
+}
+
+fn summons(world: &World, Candidate { join, consent }: &Candidate) -> Summons {
+    Summons::new(world.network(), world.cast().root(), join.key, consent.slot)
+}
+
+/// The `node` as a candidate, if it answers `summons` with its consent.
+pub fn summon(world: &mut World, node: HostId, summons: Summons) -> Option<Candidate> {
+    match world.ask(node, Request::ConsentTo(summons)).unwrap().response {
+        Response::ConsentStatus(ConsentStatus::Consents(said)) => {
+            Some(said.0).filter(|it| it.consent.verify(world.network(), &it.join.key))
+        }
+        _ => None,
+    }
 }
 
 fn proposal(section: &Section) -> RefoundingProposal {
@@ -493,4 +510,39 @@ fn a_node_shows_a_wider_section_every_re_founding_that_it_comes_from() {
     }));
     assert!(shown.contains(&second));
     assert!(shown.contains(&first), "the first order is not shown");
+}
+
+#[test]
+fn a_signed_order_that_was_never_delivered_gets_no_consent_once_its_section_has_gone_on() {
+    let mut world = one_section(5, 4, 8);
+    let section = root(&world);
+    let (dead, survivors) = behead(&mut world, &section, 2);
+    wait(&mut world, &survivors);
+    let mut dropped = proposal(&section);
+    for status in consent_statuses(&mut world, &survivors) {
+        let ConsentStatus::Consents(said) = status else { panic!("{status:?}") };
+        dropped.candidates.push(said.0);
+    }
+    let order = dropped.approve(world.network(), world.cast().root(), 1).unwrap();
+    assert!(order.verify(world.network()).is_err(), "it holds with offers alone");
+    let all = Vec::from_iter(dropped.candidates.iter().map(|it| summons(&world, it)));
+    assert!(summon(&mut world, survivors[0], all[1]).is_none(), "it takes another's summons");
+    assert!(summon(&mut world, survivors[0], all[0]).is_some());
+
+    dead.iter().for_each(|node| world.restart(*node));
+    world.run_for(secs(60));
+    world.add_node_under(section.prefix());
+    world.calm_down();
+    let later = root(&world);
+    assert!(later.generation > section.generation);
+    // Not even in the next outage, for which nobody has signed.
+    let (_, left) = behead(&mut world, &later, 2);
+    wait(&mut world, &left);
+    let old =
+        Vec::from_iter(survivors.into_iter().zip(all).filter(|(node, _)| left.contains(node)));
+    assert!(!old.is_empty());
+    for (node, summons) in old {
+        assert!(matches!(consent_statuses(&mut world, &[node])[0], ConsentStatus::Consents(_)));
+        assert!(summon(&mut world, node, summons).is_none(), "the dropped order is completed");
+    }
 }

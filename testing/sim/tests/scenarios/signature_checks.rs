@@ -19,7 +19,7 @@ use sectionstore_protocol::client::{BadProof, Untrusted};
 use sectionstore_protocol::crypto::Scheme;
 use sectionstore_protocol::disk::DiskOp;
 use sectionstore_protocol::history::{
-    Authority, Certified, Invalid, Join, Refounding, SignedVote, Slot, Tip, Vote, VoteKind,
+    Authority, Certified, Invalid, Join, Refounding, SignedVote, Slot, Summons, Tip, Vote, VoteKind,
 };
 use sectionstore_protocol::notice::{Checkpoint, Point, SecondKey, StewardKey};
 use sectionstore_protocol::testing::{impostor, key, steward_notice};
@@ -35,7 +35,7 @@ use sectionstore_sim::liar::{Liar, Lies, NeverReady};
 use sectionstore_sim::{Batch, Detail, Direction, Fate, Message, Setup, World, chaos, secs};
 
 use crate::names::{head, name_under, publish};
-use crate::refounding::replace;
+use crate::refounding::{replace, summon};
 use crate::revocation::revoke;
 use crate::words::*;
 
@@ -314,7 +314,11 @@ fn forge_a_proof() {
 /// No liar gets past the steward's signature to what a re-founding has under it. And notices
 /// are passed on by the transport.
 fn forge_for_the_steward() {
-    let world = world();
+    let mut world = world();
+    let (node, slot) = (world.nodes()[0], root(&world).slot());
+    world.refound_after(node, secs(0));
+    let forged = Summons { slot, signature: Signature([1; 32], [1; 32]) };
+    assert!(summon(&mut world, node, forged).is_none());
     let (network, cast, noise) = (world.network(), world.cast(), Signature([1; 32], [1; 32]));
     let section = root(&world);
     let mut proposal = cast.clone().proposal(&section, 100..107);

@@ -2,7 +2,7 @@
 //!
 //! It gathers consents, signs, and delivers. Only signing needs the root key, and only the other two
 //! need the network, so each can also be done alone, with a file between them. A section that is not
-//! ready holds up no other.
+//! ready holds up no other. What is gathered are only offers: the new elders consent when the order is delivered.
 
 mod gather;
 mod missed;
@@ -11,12 +11,13 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use sectionstore_client::Client;
-use sectionstore_protocol::history::{Entry, RefoundingProposal, Section};
+use sectionstore_protocol::history::{Entry, RefoundingProposal, Section, Summons};
 use sectionstore_protocol::release::PROTOCOL;
-use sectionstore_protocol::wire::{Reply, Request};
-use sectionstore_protocol::{Contact, Notices, Peer, Prefix, codec};
+use sectionstore_protocol::wire::{ConsentStatus, Reply, Request, Response};
+use sectionstore_protocol::{Contact, Notices, Peer, Prefix, PublicKey, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -33,11 +34,13 @@ use crate::words;
 
 /// The kinds of word in the file, before and after it is signed.
 const GATHERED: &str = "consents";
-const SIGNED: &str = "refounding";
+const SIGNED: &str = "summoning";
 /// In the steward's folder: the highest number that has been signed, delivered or not.
 const NUMBER_FILE: &str = "refoundings";
 /// A fresh node may have yet to learn the splits that made its prefix, which takes a lookup or two.
 const DELIVERIES: u32 = 10;
+/// Every new elder must answer, so one lost call must not fail the order.
+const SUMMONINGS: u32 = 3;
 const BETWEEN_DELIVERIES: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
@@ -86,7 +89,7 @@ pub struct Args {
     deliver: Option<PathBuf>,
 }
 
-/// One section's re-founding: a [`RefoundingProposal`] until it is signed, and then an [`Entry`].
+/// One section's re-founding: a [`RefoundingProposal`] until it is signed, and then an [`Order`].
 #[derive(Serialize, Deserialize)]
 struct Plan<T> {
     what: T,
@@ -98,6 +101,14 @@ struct Plan<T> {
     others: Vec<Peer>,
     /// The newest that the new members have. Once it is signed: those that they have missed.
     notices: Notices,
+}
+
+/// A signed re-founding, which no node obeys yet.
+#[derive(Serialize, Deserialize)]
+struct Order {
+    entry: Entry,
+    /// For each new elder.
+    summonses: Vec<(PublicKey, Summons)>,
 }
 
 /// Each section's plan, or why it has none.
@@ -180,7 +191,7 @@ impl Args {
         if self.unmerged { Ok(()) } else { gatherer.check_unmerged(prefix).await }
     }
 
-    async fn refound(&self, client: &Client) -> Result<Plans<Entry>> {
+    async fn refound(&self, client: &Client) -> Result<Plans<Order>> {
         let plans = if let Some(file) = &self.deliver {
             // The elders may have come back since the consents were gathered, and may even have merged.
             let (plans, now) = (self.read(SIGNED, file)?, Gatherer::new(client, &[], self.force));
@@ -195,7 +206,7 @@ impl Args {
         } else {
             self.approve(self.gather(client).await?)?
         };
-        let deliver = async |plan: Result<Plan<Entry>>| deliver(client, plan?).await;
+        let deliver = async |plan: Result<Plan<Order>>| deliver(client, plan?).await;
         let delivered =
             stream::iter(plans).map(async |(prefix, plan)| (prefix, deliver(plan).await));
         Ok(delivered.buffered(SECTIONS_AT_ONCE).collect().await)
@@ -203,7 +214,7 @@ impl Args {
 
     /// Gives each its own number, and writes the last one down before anybody can see it: two
     /// re-foundings of one address with one number would be a fork.
-    fn approve(&self, plans: Plans<RefoundingProposal>) -> Result<Plans<Entry>> {
+    fn approve(&self, plans: Plans<RefoundingProposal>) -> Result<Plans<Order>> {
         let (steward, path) = (Steward::open(&self.folder.dir)?, self.folder.dir.join(NUMBER_FILE));
         let root = self.root.read(&self.folder.dir, &steward.network)?;
         let informed = |plan: Plan<_>| match self.force {
@@ -244,9 +255,14 @@ impl Args {
                 "it would seat a node of an earlier release: gather again with this program"
             );
             number = number.checked_add(1).context("the numbers are used up")?;
-            let what = what
+            let entry = what
                 .approve(network, &root, number)
                 .context("the consents do not hold for this network: gather again")?;
+            let offers = what.candidates.iter().map(|it| (it.join.key, it.consent));
+            let summonses = offers
+                .filter(|(key, _)| entry.header().authority.has(key))
+                .map(|(key, offer)| (key, Summons::new(network, &root, key, offer.slot)));
+            let what = Order { summonses: summonses.collect(), entry };
             let notices = missed::notices(&steward, &theirs);
             Ok(Plan { what, least_number, contacts, others, notices })
         };
@@ -317,8 +333,9 @@ fn explain(RefoundingProposal { prefix, stopped, candidates, .. }: &RefoundingPr
 }
 
 /// Succeeds once a member has accepted it, as the others then hear of it from that one.
-async fn deliver(client: &Client, plan: Plan<Entry>) -> Result<Plan<Entry>> {
-    let Plan { what: entry, contacts, others, notices, .. } = &plan;
+async fn deliver(client: &Client, plan: Plan<Order>) -> Result<Plan<Order>> {
+    let Plan { what, contacts, others, notices, .. } = &plan;
+    let entry = with_consents(client, what, contacts).await?;
     entry.verify(client.network()).context("the file is another network's")?;
     let request = Request::Refound { entry: entry.clone(), contacts: contacts.clone() };
     let members = Vec::from_iter(contacts.iter().map(|contact| contact.peer.clone()));
@@ -335,6 +352,35 @@ async fn deliver(client: &Client, plan: Plan<Entry>) -> Result<Plan<Entry>> {
         sleep(BETWEEN_DELIVERIES).await;
     }
     bail!("no node has accepted the re-founding: see `status` before you try again")
+}
+
+/// The entry of `order`, once each of its elders has answered its summons.
+async fn with_consents(client: &Client, order: &Order, contacts: &[Contact]) -> Result<Entry> {
+    let (network, mut entry, mut left) =
+        (client.network(), order.entry.clone(), order.summonses.clone());
+    ensure!(left.iter().all(|(key, it)| it.verify(network, *key)), "the file is another network's");
+    let summon = async |(key, summons): &(PublicKey, Summons)| {
+        let peer = contacts.iter().find(|contact| contact.peer.key == *key)?.peer.clone();
+        match ask(client, &[peer], &Request::ConsentTo(*summons)).await.pop()?.1.response {
+            Response::ConsentStatus(ConsentStatus::Consents(said)) => {
+                Some((*key, said.0.consent)).filter(|(key, consent)| consent.verify(network, key))
+            }
+            _ => None,
+        }
+    };
+    for _ in 0..SUMMONINGS {
+        for (key, consent) in join_all(left.iter().map(summon)).await.into_iter().flatten() {
+            entry.add_consent(&key, consent);
+            left.retain(|it| it.0 != key);
+        }
+    }
+    ensure!(
+        left.is_empty(),
+        "nothing is delivered, as {} of its new elders no longer consent, or do not answer. The section may have \
+         gone on, or they have restarted: gather again",
+        left.len()
+    );
+    Ok(entry)
 }
 
 /// Says what was `done`, and fails if any section was left out.
