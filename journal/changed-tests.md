@@ -975,3 +975,4 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `a_signed_file_is_void_once_another_copy_has_signed_with_the_key_and_a_ticket` (expected failure), `no_command_hands_over_a_signed_file_that_a_later_notice_has_overtaken` | The first is now `…_with_the_key_at_hand_or_offline`, and passes: the command refuses, and with `--overrule` outranks the file. The second deletes the key's note where it gave `--overrule`, as that option would now void the file that it needs. | not yet |
 | `ticket-lacks-new-contacts-after-require-protocol.py` | Deleted, as no fix is possible. `a_ticket_that_lacks_the_new_notice_is_not_said_to_spread_it` holds that the command says so. | not yet |
 | `a_signed_refounding_that_was_never_delivered_is_void_once_the_root_signs_anything_else` (expected failure) | It gave a section a whole entry, consents included, which must be obeyed however late. A file no longer has those. `a_signed_order_that_was_never_delivered_gets_no_consent_once_its_section_has_gone_on` tests that with the nodes' own answers. The simulator's helper for re-foundings now also summons each node. | not yet |
+| `no_command_brings_back_the_settings_of_a_backup_that_has_outnumbered_the_network`, `a_purge_deletes_nothing_that_the_network_still_serves` | In the first, the backup signs `home` and not `relays`, which can no longer outnumber a setting. The second gives `--take-down all`. Both check what they did. | not yet |

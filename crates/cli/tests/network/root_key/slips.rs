@@ -137,7 +137,7 @@ fn no_command_brings_back_the_settings_of_a_backup_that_has_outnumbered_the_netw
         office.script(&format!("env -u SECTIONSTORE_TICKET sectionstore steward {action}"))
     };
     for (set, other, setting) in [
-        ("put-via http://127.0.0.1:9", "relays --none", "(the gateway for `put`)"),
+        ("put-via http://127.0.0.1:9", "home --abroad far", "(the gateway for `put`)"),
         ("contacts 127.0.0.1:9", "require-protocol 4", "(the stable contacts)"),
     ] {
         office.script("cp -a steward old")?;
