@@ -106,6 +106,21 @@ fn refound_keeps_every_chunk_and_old_elders_who_return_yield() -> Result<()> {
     Ok(())
 }
 
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+fn a_signed_re_founding_is_refused_in_a_later_outage_for_which_nobody_has_signed() -> Result<()> {
+    let network = start("--nodes 8 --elders 4 --gateways 0 --refound-after 5");
+    let (shell, dead) = (Shell::of(&network), behead(&network)?);
+    wait_for("consent", || shell.run("steward refound / --gather dropped"))?;
+    shell.run(&with_key(&network, "--sign dropped --yes"))?;
+    network.restart(&dead)?;
+    network.add(1)?;
+    behead(&network)?;
+    wait_for("consent", || shell.run("steward refound / --gather file"))?;
+    shell.refuses("steward refound / --deliver dropped", "no longer consent");
+    Ok(())
+}
+
 /// Half of the elders are left. But one of them may lie, and the others may return as the order is delivered.
 #[test]
 #[ignore = "slow: .ci/run runs it"]

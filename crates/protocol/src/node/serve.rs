@@ -3,7 +3,7 @@
 use super::Node;
 use super::copy_check::consent_slot;
 use super::directory::contacts_of;
-use crate::history::{Intent, Invalid, Join, MemberRequest};
+use crate::history::{Intent, Invalid, Join, MemberRequest, Summons};
 use crate::io::{Origin, RequestId};
 use crate::notice::Swap;
 use crate::wire::{Call, Note, NoteBody, Refusal, Request, Response, custody, fitting};
@@ -17,6 +17,17 @@ impl Node {
             self.chain.out.reply(id, response);
         }
         self.settle(now);
+    }
+
+    fn consent_status(&mut self, now: Time, summons: Option<Summons>) -> Response {
+        let chain = &mut self.chain;
+        // Those who consent may be seated.
+        if !chain.knows_rules() {
+            return Response::Refused(Refusal::NotResponsible);
+        }
+        let (invite, own) = (chain.identity.invite.clone(), self.directory.own());
+        let slot = consent_slot(&chain.section, self.cleared_at, self.consent_nonce);
+        self.quorum_watch.consent_status(&mut chain.cx(now), &invite, own, slot, summons)
     }
 
     /// Gives the response, unless a part has taken it upon itself to reply.
@@ -95,17 +106,10 @@ impl Node {
                 Response::Notices(Swap { lacks, ..ours }.into())
             }
             Request::VersionAges(name) => Response::VersionAges(self.version_ages.of(now, &name)),
-            // Those who consent may be seated.
-            Request::Consent | Request::ConsentTo(_) if chain.knows_rules() => {
-                let summons = if let Request::ConsentTo(it) = request { Some(it) } else { None };
-                let (invite, own) = (chain.identity.invite.clone(), self.directory.own());
-                let slot = consent_slot(&chain.section, self.cleared_at, self.consent_nonce);
-                self.quorum_watch.consent_status(&mut chain.cx(now), &invite, own, slot, summons)
-            }
+            Request::Consent => self.consent_status(now, None),
+            Request::ConsentTo(summons) => self.consent_status(now, Some(summons)),
             // A driver with real sockets knocks by itself.
-            Request::Consent | Request::ConsentTo(_) | Request::Knock => {
-                Response::Refused(Refusal::NotResponsible)
-            }
+            Request::Knock => Response::Refused(Refusal::NotResponsible),
             Request::Refound { entry, contacts } => {
                 self.take_refounding(now, &entry, contacts);
                 Response::Noted
