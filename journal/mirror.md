@@ -40,8 +40,13 @@ An undo, an outage that ends, a deleted index and `--verify` then all do the sam
 
 A run that changes anything writes all of `SHA256SUMS` again, and lists each folder that it touches. Every run reads the lists of takedowns, and its own list of versions.
 
+## Figures
+
+[docs/performance.md](../docs/performance.md#mirrors) has them. A first run of small files takes 1.2 to 1.7 times as long as `get`, on three cores that it fills. It reads each file back for its SHA-256, renames it once more, and writes its rows.
+A profile showed no one hot spot, and much switching between threads. Dropping one of the two extra hand-offs for each file gained nothing that the noise let us see. Not tried: hashing while the chunks arrive, and spreading the incoming files over several folders.
+
 ## Tests
 
 `no_edits_withdrawals_outages_and_kills_lose_a_file_or_leave_a_wrong_one` stops runs dead at a random change to the disk, and judges by what a reader of the network gets for every path of every version. `MIRROR_SEEDS` sets how many seeds it tries.
 It found two faults of the first draft. A pending file whose folder had been settled was not looked at again. And a run that failed early rewrote `SHA256SUMS` without the files that it had not yet judged, which after `--verify` are all.
-Power cuts were not tried.
+250 seeds passed on ext4, and 24 on exFAT. Power cuts and Windows were not tried.
