@@ -8,6 +8,9 @@ pub(crate) mod media;
 #[allow(dead_code)]
 #[path = "../../../crates/gateway/src/search/text/mod.rs"]
 mod text;
+#[allow(dead_code)]
+#[path = "../../../crates/gateway/src/search/unsearched.rs"]
+mod unsearched;
 
 use std::fs;
 use std::ops::Range;
@@ -16,6 +19,7 @@ use bytes::Bytes;
 use futures_util::{FutureExt, Stream, stream};
 
 use self::text::Format;
+use self::unsearched::Unsearched;
 use crate::{Error, FileLink};
 
 /// Stands in for the client's. Every link leads to these bytes.
@@ -29,7 +33,7 @@ impl Reader {
 
 pub fn run(file: &[u8]) {
     let link = FileLink { bytes: file.len() as u64, top: Vec::new() };
-    let label = media::labelled(media::kind(None, file), file);
+    let label = media::labelled(media::kind(None, file), file, true);
     assert!(label.bytes().all(|byte| matches!(byte, b' '..=b'~')), "{label:?} fits no header");
     if label.starts_with("image/") {
         let (sizes, reader) = (dimensions::Sizes::new(), Reader(Bytes::copy_from_slice(file)));
