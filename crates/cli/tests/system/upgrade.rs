@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 use sectionstore_lab::{wait_for, wait_until};
+use sectionstore_protocol::names::STRIDE;
 use sectionstore_protocol::release::PROTOCOL;
 
 use crate::shell::{Job, Shell, free_port, printed};
@@ -265,4 +266,30 @@ fn an_upgraded_network_seats_more_elders_by_the_roots_notice_while_it_runs() -> 
         Ok(own["generation"] == shell.json("status --ticket ticket")?["sections"][0]["generation"])
     })?;
     wait_for("the audit", || shell.run("audit --keep kept --from-start --ticket ticket")).map(drop)
+}
+
+/// Under the old rules, the new name would get a version 1, which the deposed elders may give too.
+#[test]
+fn a_re_founding_seats_only_upgraded_nodes_and_starts_under_the_new_rules() -> Result<()> {
+    let shell = shell_with_old_program()?;
+    let mut archive = Archive::found(&shell)?;
+    let mut restart = |i, program| {
+        archive.stop(&node(i), Signal::TERM)?;
+        let line = archive.lines[&node(i)].replace(" --refound-after 0", "");
+        archive.lines.insert(node(i), line + " --refound-after 0");
+        archive.start(&shell, program, &node(i));
+        wait_for("the node", || shell.script(&format!("{program} node status --dir node{i}")))
+    };
+    (0..NODES).try_for_each(|i| restart(i, if i < 6 { NEW } else { OLD }).map(drop))?;
+    let fresh = Vec::from_iter((0..NODES).map(node)).join(" ");
+    let refound = format!("steward refound / --force --yes --ticket ticket --fresh {fresh}");
+    shell.refuses(&refound, "upgrade the 3 consenting nodes of an earlier release");
+
+    restart(6, NEW)?;
+    ensure!(shell.run(&refound)?.contains("with 7 adults"));
+    await_whole(&shell, NEW, NODES)?;
+    shell.write("later", shell.run("steward grant --name later")?);
+    let put = shell.json("put file --into later/file --grant later --ticket ticket --no-wait")?;
+    ensure!(put["version"] == STRIDE + 1, "{put}");
+    read(&shell, &archive.url).map(drop)
 }
