@@ -158,6 +158,26 @@ fn a_ready_is_refused_as_a_consent() {
 }
 
 #[test]
+fn a_re_founding_holds_only_once_each_offer_is_a_consent_and_a_summons_fits_one_node() {
+    let (mut cast, section) = grown(SMALL, 5);
+    let (mut proposal, network, slot) =
+        (cast.proposal(&section, 0..4), &cast.network, section.slot());
+    let nodes = [0, 1, 2, 3].map(|number| key("node", number));
+    for (candidate, node) in proposal.candidates.iter_mut().zip(&nodes) {
+        candidate.consent = SignedConsent::offer(network, node, slot);
+    }
+    assert_tamper_proof(&proposal.candidates[0], |it| it.verify(network));
+    let mut entry = proposal.approve(network, cast.root(), 1).unwrap();
+    for node in &nodes {
+        assert!(entry.verify(network).is_err());
+        entry.add_consent(&node.public(), SignedConsent::new(network, node, slot));
+    }
+    assert!(entry.verify(network).is_ok());
+    let summoned = (Summons::new(network, cast.root(), nodes[0].public(), slot), nodes[0].public());
+    assert_tamper_proof(&summoned, |(summons, node)| summons.verify(network, *node));
+}
+
+#[test]
 fn a_ready_from_an_earlier_slot_of_the_same_term_is_refused() {
     let (cast, section) = young(SMALL, 5);
     let later = next(&cast, &section, Change::empty());
