@@ -963,7 +963,7 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `a_purge_spares_an_unlisted_record_whose_top_page_is_away_without_a_trace` | No search can pass it. Two tests replace it, in memory and on nodes: the record stops `--forget`, and an undo mends it. | not yet |
 | The four tests in `purges/stolen.rs`, and those of `--with-earlier-states` and `--stolen-since` elsewhere | The options are gone. The same histories now name versions and links, and expect the same files to stay. The test of a slow clock, and two of dated pages, no longer apply. `a_purge_with_earlier_states_spares_what_those_have_at_other_paths_in_the_folder` is gone, as a range covers all that its versions have under the path. | not yet |
 | Ten tests of doubted folders in `purges/old_copies.rs`, and the end of `a_link_that_was_spared_in_gathering_stays_spared_if_that_file_is_dropped` | They expected a backup to refuse, lest it purge a spared record. Their successors let it purge with `--no-copy`, and expect that record to be whole. | not yet |
-| `a_listed_record_spares_although_it_lies_inside_but_adopted_pieces_of_a_file_do_not`, and the script of adopted parts | Pieces no longer spare from the withdrawal of their file's folder either, and are named. The script's case is `the_adopted_parts_of_an_upload_spare_from_a_purge_and_not_from_the_files_withdrawal`. | not yet |
+| `a_listed_record_spares_although_it_lies_inside_but_adopted_pieces_of_a_file_do_not`, and the script of adopted parts | Pieces no longer spare from the withdrawal of their file's folder either, and are named. The script's case is `parts_that_were_adopted_during_an_upload_are_hidden_with_its_file_and_purged_once_named`. | not yet |
 | `the_stewards_folder_is_synced_after_each_file_that_is_replaced` | One rename fewer, as an offline change of key notes no doubt in `withdrawals.json`. Each must still be synced. | not yet |
 | `no_history_of_takedowns_costs_another_record_a_byte_or_lifts_a_withdrawal` | Stricter: 60 steps and not 40, with undone and forgotten purges, and records that no search finds. | not yet |
 | The gateway's `tests/resuming.rs`, and `rclone_cannot_resume_a_file_that_has_lately_been_replaced` | They tested what was remembered of each address. Their successors test the one rule for four programs, and against a model. Each part that was refused still is, and no `HEAD` lifts a refusal. A withdrawn version's refusal was an expected failure, and is now asserted as the rule. | not yet |

@@ -26,9 +26,25 @@ The first box could never come back whole. Reading purged pages from the copy fa
 Nodes and gateways of 0.5.0 take a chunk again once the root's list lacks it, so no node had to change. But the withdrawn and the purged list are in two notices, and a node that has slept through the purge still has the bytes.
 So every section first adopts a list that withdraws the chunks, and only then does the root sign. Until the undo has ended, other commands keep those chunks on the steward's list, and drop a root's notice that was stored and never sent.
 
-The chunks come back under the steward's own grant, as the first may be revoked. Nodes may be running on a later list by then, so an undo leaves alone whatever readers can get.
+The chunks come back under the steward's own grant, as the first may be revoked. That hid a fault, which the first test found: a second purge took those chunks for another grant's, and left them. The steward's own grants now count as every record's.
+
+An undo that is repeated leaves alone whatever readers have been given since.
 
 We first meant to delete the copy after an undo. A command that is killed at that point cannot be repeated, so only `--forget` deletes.
+
+## What it costs
+
+One run each, with a folder of 103 MiB in 1,606 chunks, on five nodes. The build was unoptimised in part, and its four cores were busy with other tests, so these show only the proportions.
+
+| command | seconds |
+|---|---|
+| `put` | 11.3 |
+| `purge`, without its wait of 35 s | 5.0 |
+| the same with `--no-copy` | 5.1 |
+| `purge --undo` | 11.5 |
+| `purge --forget`, after the undo | 1.6 |
+
+We had hoped that the steward's code would shrink. It has not: about 970 lines went, and 2,250 came, with the tests in memory. The copy, its undo and the list of candidates are new work, and most guards have stayed.
 
 ## What is named
 

@@ -92,7 +92,7 @@ impl Withdrawal {
     }
 
     /// The chunks on the nodes that an undo of it, or of its purge, would need. The root's list has those that are `purged`.
-    pub fn needs(&self, purged: &BTreeSet<Address>) -> BTreeSet<Address> {
+    fn needs(&self, purged: &BTreeSet<Address>) -> BTreeSet<Address> {
         let is_purged = !self.purged.is_disjoint(purged);
         self.withdrawn.iter().chain(self.relies_on.iter().filter(|_| is_purged)).copied().collect()
     }
@@ -156,8 +156,42 @@ impl Withdrawal {
     }
 }
 
+/// Takes out of what `goes` the chunks that an undo of the `others`, or of their purges, would need. Gives the numbers
+/// of those that do. The root's list has the chunks that are `purged`.
+pub fn leave_what_others_need<'a>(
+    others: impl Iterator<Item = &'a Withdrawal>,
+    goes: &mut BTreeSet<Address>,
+    purged: &BTreeSet<Address>,
+) -> BTreeSet<u64> {
+    let (mut numbers, mut needed) = (BTreeSet::new(), BTreeSet::new());
+    for other in others {
+        let shared = &other.needs(purged) & goes;
+        numbers.extend((!shared.is_empty()).then_some(other.number));
+        needed.extend(shared);
+    }
+    goes.retain(|chunk| !needed.contains(chunk));
+    numbers
+}
+
 /// Whether nodes give readers `chunk`, if their notices are `theirs`.
 pub fn is_served(theirs: &Notices, chunk: &Address) -> bool {
     let lists = [theirs.withdrawn(), &theirs.root().purged];
     lists.iter().all(|it| theirs.contains(it, &chunk.0) == Some(false))
+}
+
+#[test]
+fn a_purge_leaves_what_another_withdrawal_has_and_what_a_copy_in_force_relies_on() {
+    let chunks = |all: &[u8]| BTreeSet::from_iter(all.iter().map(|it| Address([*it; 32])));
+    let copied = |number, purged, shared| Withdrawal {
+        number,
+        purged: chunks(&[purged]),
+        relies_on: chunks(&[shared]),
+        ..<_>::default()
+    };
+    // The third has been undone, or was never signed.
+    let withdrawn = Withdrawal { number: 1, withdrawn: chunks(&[1, 7]), ..<_>::default() };
+    let others = [withdrawn, copied(2, 8, 2), copied(3, 9, 3)];
+    let mut goes = chunks(&[1, 2, 3, 4]);
+    assert_eq!(leave_what_others_need(others.iter(), &mut goes, &chunks(&[8])), [1, 2].into());
+    assert_eq!(goes, chunks(&[3, 4]));
 }

@@ -35,7 +35,7 @@ impl Client {
         let line = [TakedownLine::of_chunks(chunks.iter().copied().collect())];
         let (reader, paths) = (self.unpurged_reader().await?, Paths::default());
         let walk = once(links.iter().map(Collection::nameless).collect());
-        let found = cover::search(&reader, &line, paths, walk, &|_| false, &|_, _| {}).await?;
+        let found = cover::search(&reader, &line, paths, walk, &|_| false).await?;
         Ok(chunks - &BTreeSet::from_iter(found.lines[0].covered.iter().copied()))
     }
 }

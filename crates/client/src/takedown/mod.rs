@@ -190,7 +190,7 @@ impl Client {
     /// The chunks under the `lines` that are known or can be found, whoever else has them.
     pub async fn chunks_under(&self, lines: &[TakedownLine]) -> Result<Vec<Address>, Error> {
         let reader = self.unpurged_reader().await?;
-        let found = cover::compute(&reader, lines, &[], &|_, _| {}).await?;
+        let found = cover::compute(&reader, lines, &[]).await?;
         Ok(found.lines.into_iter().flat_map(|line| line.covered).collect())
     }
 
@@ -248,7 +248,7 @@ async fn ensure_none_under(
         None => Ok(()),
     });
     let line = TakedownLine::of_chunks(chunks.iter().copied().collect());
-    let found = cover::compute(&reader, &[line], links, &|_, _| {}).await?;
+    let found = cover::compute(&reader, &[line], links).await?;
     let unreached = BTreeSet::from_iter(found.lines[0].covered.iter().copied());
     let reached = chunks.difference(&unreached).next().copied();
     reached.map(Error::TakenDown).or(found.unread).map_or(Ok(()), Err)
@@ -388,7 +388,7 @@ pub(crate) async fn cover_names(
         walks.into_iter().chain(nameless.into_iter().flat_map(|it| it.collections(sparing)));
     // Nodes that have taken a known chunk away with them may also have all that shows an unlisted record.
     let is_away = |chunk| sparing.earlier_versions && nameless.is_some_and(|it| it.is_away(&chunk));
-    let mut cover = cover::search(reader, lines, paths, walks, &is_away, &|_, _| {}).await?;
+    let mut cover = cover::search(reader, lines, paths, walks, &is_away).await?;
     cover.lines.iter_mut().for_each(|line| line.covered.retain(|chunk| !needed.contains(chunk)));
     cover.unread = cover.unread.or(unread);
     cover.unread_in.extend(unread_in);

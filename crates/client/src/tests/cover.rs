@@ -20,7 +20,7 @@ async fn cover(memory: &Arc<Memory>, lines: &[(Link, String)], collections: &[Li
     for line in &mut lines {
         line.resolve(&memory.reader()).await.unwrap();
     }
-    compute(&memory.reader(), &lines, collections, &|_, _| {}).await.unwrap()
+    compute(&memory.reader(), &lines, collections).await.unwrap()
 }
 
 /// Every path under `root`, as the links on the way and the names between them.

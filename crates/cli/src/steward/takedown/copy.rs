@@ -271,6 +271,23 @@ impl CopyFolder {
     }
 }
 
+/// Names the copies that the steward's folder `dir` leads to. Staff may hold them only for a time.
+pub fn remind(dir: &Path, withdrawals: &Withdrawals) -> Result<()> {
+    let noted = withdrawals.all.iter().filter_map(|it| it.copy.clone());
+    for path in BTreeSet::from_iter(noted.chain([beside(dir, EXTENSION)?])) {
+        // One that is in a safe, or unreadable, must not stop the listing.
+        for Purge { withdrawal, .. } in
+            read_index(&path).ok().flatten().into_iter().flat_map(|it| it.purges)
+        {
+            let (path, Withdrawal { number, what, .. }) = (quoted(&path), withdrawal);
+            note(format_args!(
+                "{path} has a copy of withdrawal {number} ({what}), until `steward purge --forget {number}`."
+            ));
+        }
+    }
+    Ok(())
+}
+
 fn read_index(dir: &Path) -> Result<Option<Index>> {
     let path = dir.join(INDEX);
     let cannot = || format!("cannot read {}: put it back from a backup", quoted(&path));

@@ -74,6 +74,7 @@ pub async fn list(
             ));
         }
     }
+    super::copy::remind(dir, withdrawals)?;
     let served = withdrawals.withdrawn().iter().filter(|c| takedowns.of(c).is_none()).count();
     ensure!(
         served == 0,

@@ -16,6 +16,7 @@ use sectionstore_protocol::notice::{List, Takedowns};
 use sectionstore_protocol::{Address, Name, Notices};
 use sectionstore_steward::copies;
 use sectionstore_steward::named::{Named, Versions};
+use sectionstore_steward::withdrawal::leave_what_others_need;
 use serde_json::json;
 
 use super::copy::{CopyFlags, CopyFolder};
@@ -226,7 +227,7 @@ impl Purge {
             .iter()
             .chain(&copied)
             .filter(|it| !these.iter().any(|one| one.is_same(it)));
-        let shared = leave_what_others_need(others, &mut goes, before);
+        let shared = kept_by_withdrawals(&leave_what_others_need(others, &mut goes, before));
         ensure!(
             goes.iter().all(|chunk| takedowns.of(chunk).is_some()),
             "{NOTHING}, as nodes still serve some of this: run `steward withdraw --again` first"
@@ -435,19 +436,8 @@ async fn await_notes(
     true
 }
 
-/// Takes out of what `goes` the chunks that an undo of the `others` would need. Gives the warning.
-fn leave_what_others_need<'a>(
-    others: impl Iterator<Item = &'a Withdrawal>,
-    goes: &mut BTreeSet<Address>,
-    purged: &BTreeSet<Address>,
-) -> Option<String> {
-    let (mut numbers, mut needed) = (BTreeSet::new(), BTreeSet::new());
-    for other in others {
-        let shared = &other.needs(purged) & goes;
-        numbers.extend((!shared.is_empty()).then_some(other.number));
-        needed.extend(shared);
-    }
-    goes.retain(|chunk| !needed.contains(chunk));
+/// The advice for chunks that the withdrawals with these `numbers` need.
+fn kept_by_withdrawals(numbers: &BTreeSet<u64>) -> Option<String> {
     let numbers = Vec::from_iter(numbers.iter().map(u64::to_string)).join(", ");
     (!numbers.is_empty()).then(|| {
         format!(

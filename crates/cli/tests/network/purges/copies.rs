@@ -49,6 +49,11 @@ fn a_purged_folder_is_rescued_from_its_copy_and_comes_back_withdrawn_to_nodes_an
     assert!(archive.steward("purge 1")?.contains("a copy in "));
     let purged = archive.await_deletion(1)?;
     shell.script("sectionstore rescue steward.purged -o out; diff -r out/link1* box")?;
+    assert!(
+        shell
+            .script("sectionstore steward withdraw --list 2>&1")?
+            .contains("has a copy of withdrawal 1")
+    );
     assert_eq!(shell.script("stat -c %a steward.purged")?, "700");
     wait_until("the gateway's refusal", || Ok(status()? == "451"))?;
 

@@ -223,6 +223,37 @@ fn adopted_records_spare_even_from_inside_and_can_be_purged_themselves() -> Resu
     Ok(())
 }
 
+/// The parts are saved as those of a multipart upload are, before the file has a manifest.
+#[test]
+fn parts_that_were_adopted_during_an_upload_are_hidden_with_its_file_and_purged_once_named()
+-> Result<()> {
+    let archive = Archive::new(&["letters"])?;
+    let Archive { network, shell } = &archive;
+    archive.scan("film", 8 * 4096)?;
+    let (film, grant) =
+        (std::fs::read(shell.path("film"))?, shell.script("cat letters.grant")?.parse()?);
+    crate::registers::with_client(network, async |client| {
+        Ok(client.publisher(grant)?.put_part(&film[..], 4096).await?)
+    })?;
+    network.await_repair("every copy", || shell.run("audit"))?;
+    let parts: Vec<String> =
+        serde_json::from_value(shell.json("steward adopt --yes")?["loose"].take())?;
+    assert_eq!(parts.len(), 8);
+    archive.edit("put film --into letters/box")?;
+
+    let said = archive.steward("withdraw letters/box")?;
+    assert!(said.contains("also hides 8 chunks"), "{said}");
+    for part in &parts {
+        assert!(said.contains(part), "{said}");
+        wait_until("the part's refusal", || {
+            Ok(shell.script(&format!("rm -f got; sectionstore get {part} -o got")).is_err())
+        })?;
+    }
+    assert!(archive.steward("purge 1")?.contains("deletes 1 chunk. 8 stay withdrawn"));
+    assert_eq!(archive.purge(1, archive.all_links(1)?)?.len(), 9);
+    Ok(())
+}
+
 #[test]
 fn a_replaced_key_adopts_no_more_and_what_it_has_adopted_still_spares() -> Result<()> {
     let archive = Archive::new(&[])?;

@@ -26,7 +26,8 @@ use sectionstore_protocol::{Address, Name};
 
 use self::join::HashJoin;
 pub use self::kept::KeptManifests;
-pub use self::paths::{PathCursor, Paths, Place};
+pub use self::paths::Place;
+pub(crate) use self::paths::{PathCursor, Paths};
 use crate::budget::{Budget, SHALLOW};
 use crate::error::blocking;
 use crate::folder::MAX_NESTING;
@@ -49,8 +50,6 @@ const EXAMPLES: usize = 16_384;
 const SHOWN_PATH_BYTES: usize = 512;
 /// What a line may cover beyond what it was known to: 128 MiB of addresses.
 const MOST_COVERED: usize = 4 << 20;
-/// The spared chunks of a line that are given by their addresses. A stranger's folder may list a whole collection.
-const MOST_SPARED: usize = 200_000;
 /// The chunks that seem to be on no node, and are asked for. One that is missing is enough.
 const MOST_SOUGHT: usize = 16_384;
 /// Each reads a byte.
@@ -70,8 +69,6 @@ pub struct TakedownLine {
     pub target: Target,
     /// Chunks that were found under it earlier. They count even if they cannot be found again.
     pub known: Vec<Address>,
-    /// The same for chunks that were spared then, and may be no longer.
-    pub known_spared: Vec<Address>,
     /// Whether no chunks but the known are looked for.
     pub is_closed: bool,
 }
@@ -91,15 +88,7 @@ impl TakedownLine {
     /// A line that has not been resolved, unless it has no path.
     pub fn new(root: Link, path: String) -> Self {
         let target = if path.is_empty() { Target::Found(root.clone()) } else { Target::Unknown };
-        Self {
-            root,
-            named: None,
-            path,
-            target,
-            known: Vec::new(),
-            known_spared: Vec::new(),
-            is_closed: false,
-        }
+        Self { root, named: None, path, target, known: Vec::new(), is_closed: false }
     }
 
     /// A line that covers no path, but only these chunks.
@@ -199,8 +188,6 @@ pub struct LineOutcome {
     pub covered: Vec<Address>,
     /// How many are spared.
     pub spared: u64,
-    /// Those, unless they are very many.
-    pub spared_chunks: Vec<Address>,
     /// A path by which a collection reaches one of those. With very many, there may be none.
     pub spared_by: Option<String>,
     /// That collection.
@@ -214,17 +201,15 @@ pub struct LineOutcome {
     pub unread: Option<Error>,
 }
 
-/// Reads all manifests under the resolved `lines` and under the `collections`. A large collection
-/// takes long, so `found` is told at once of each chunk under a line, with that line's index.
+/// Reads all manifests under the resolved `lines` and under the `collections`.
 pub async fn compute(
     reader: &Reader,
     lines: &[TakedownLine],
     collections: &[Link],
-    found: &(dyn Fn(usize, Address) + Sync),
 ) -> Result<Cover, Error> {
     let paths = Paths::new(lines, collections);
     let walks = Vec::from_iter(collections.iter().map(|link| vec![Collection::nameless(link)]));
-    search(reader, lines, paths, walks.into_iter(), &|_| false, found).await
+    search(reader, lines, paths, walks.into_iter(), &|_| false).await
 }
 
 /// The same with any `paths`.
@@ -236,7 +221,6 @@ pub(crate) async fn search(
     paths: Paths,
     walks: impl Iterator<Item = Vec<Collection>>,
     is_away: &(dyn Fn(Address) -> bool + Sync),
-    found: &(dyn Fn(usize, Address) + Sync),
 ) -> Result<Cover, Error> {
     let cover = Cover { lines: vec![LineOutcome::default(); lines.len()], ..Cover::default() };
     if lines.is_empty() {
@@ -248,7 +232,7 @@ pub(crate) async fn search(
         away: HashMap::new(),
         cover,
     });
-    let search = Search { reader, paths, state, is_away, found };
+    let search = Search { reader, paths, state, is_away };
     let indices = stream::iter(0..lines.len()).map(Ok);
     indices.try_for_each_concurrent(WALKS_AT_ONCE, |at| search.under(at, &lines[at])).await?;
     let walks = stream::iter(walks).map(Ok);
@@ -266,7 +250,6 @@ struct Search<'a> {
     paths: Paths,
     state: Mutex<SearchState>,
     is_away: &'a (dyn Fn(Address) -> bool + Sync),
-    found: &'a (dyn Fn(usize, Address) + Sync),
 }
 
 struct SearchState {
@@ -305,16 +288,13 @@ impl Way<'_> {
 impl Search<'_> {
     async fn under(&self, index: usize, line: &TakedownLine) -> Result<(), Error> {
         let add = |chunk: Address| self.state().join.add_under(index, &chunk).map_err(temporary);
-        line.known.iter().chain(&line.known_spared).copied().try_for_each(add)?;
+        line.known.iter().copied().try_for_each(add)?;
         let (Target::Found(link), false) = (&line.target, line.is_closed) else { return Ok(()) };
         let (shape, budget) = (self.reader.shape(), &Mutex::new(Budget::default()));
         let failed = |cause| note(&mut self.state().cover.lines[index].unread, cause);
         // Notes all of them, and gives those that must be opened.
         let meet = |mut branches: Vec<Branch>| {
-            for chunk in branches.iter().map(Branch::address) {
-                add(chunk)?;
-                (self.found)(index, chunk);
-            }
+            branches.iter().map(Branch::address).try_for_each(add)?;
             branches.retain(|branch| lock(budget).meet(branch, (&PathCursor::default(), 0), 0));
             Ok(branches)
         };
@@ -519,12 +499,9 @@ impl SearchState {
             if is_spared && let Some((Root::Link(record), _)) = examples.get(&chunk) {
                 *outcome.spared_in_records.entry(record.clone()).or_default() += 1;
             }
-            let LineOutcome {
-                covered, spared, spared_chunks, spared_by, spared_in, unread, ..
-            } = outcome;
+            let LineOutcome { covered, spared, spared_by, spared_in, unread, .. } = outcome;
             if is_spared {
                 *spared += 1;
-                spared_chunks.extend((spared_chunks.len() < MOST_SPARED).then_some(chunk));
                 if spared_by.is_none() {
                     (*spared_in, *spared_by) = examples.get(&chunk).cloned().unzip();
                 }

@@ -27,7 +27,7 @@ pub enum Place {
 /// takedown must outlast the version of the collection that it was written for. If they lead to
 /// another, it does not, or a stranger's folder could take down a real one by having its name.
 ///
-/// A gateway has one collection. A steward's lines hold among many, and so `exact` has another rule.
+/// A steward's lines hold among many collections, and so `exact` and `of_places` have rules of their own.
 #[derive(Default)]
 pub struct Paths {
     roots: HashMap<Link, usize>,
@@ -134,7 +134,7 @@ impl Paths {
         paths
     }
 
-    /// Like [`Self::start`], for what may be a `version` of a name.
+    /// Where a path from `root` starts, unless that is covered. It may be a `version` of a name.
     pub(super) fn start_in(&self, version: &Root, root: &Link) -> Option<PathCursor> {
         let Root::Name(name, number) = version else {
             return self.arrive(Vec::from_iter(self.named.get(version).copied()), root);
@@ -146,33 +146,11 @@ impl Paths {
         self.arrive(starts.into_iter().flatten().chain(runs).copied().collect(), root)
     }
 
-    /// Whether there are no lines.
-    pub fn is_empty(&self) -> bool {
-        self.nodes.is_empty()
-    }
-
-    /// Where a path from `root` starts, unless that is covered.
-    pub fn start(&self, root: &Link) -> Option<PathCursor> {
-        self.arrive(Vec::new(), root)
-    }
-
     /// Where the entry `name` with `link` leads, unless that is covered.
     pub fn step(&self, from: &PathCursor, name: &str, link: &Link) -> Option<PathCursor> {
         let child = |node: &usize| self.nodes[*node].children.get(&*canonical(name));
         let children = from.0.iter().filter_map(child);
         self.arrive(children.copied().collect(), link)
-    }
-
-    /// Whether `path` under `root` is covered by its names alone, which takes no chunk to tell.
-    pub fn covers(&self, root: &Link, path: &str) -> bool {
-        let (mut next, mut names) = (self.roots.get(root), names(path));
-        while let Some(node) = next.map(|node| &self.nodes[*node]) {
-            if node.is_covered {
-                return true;
-            }
-            next = names.next().and_then(|name| node.children.get(&*canonical(name)));
-        }
-        false
     }
 
     /// The lines whose names lead here too, but under their own root to another link.
