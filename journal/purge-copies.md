@@ -31,6 +31,7 @@ The chunks come back under the steward's own grant, as the first may be revoked.
 An undo that is repeated leaves alone whatever readers have been given since.
 
 We first meant to delete the copy after an undo. A command that is killed at that point cannot be repeated, so only `--forget` deletes.
+The second seed of the random histories then found a record with two copies, from before and after an undo, of which the model had forgotten one. Staff would too, so `--forget` now names the other.
 
 ## What it costs
 

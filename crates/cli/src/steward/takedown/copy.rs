@@ -178,9 +178,7 @@ impl CopyFolder {
         };
         let saved = saved.await.with_context(failure);
         if saved.is_err() {
-            self.change_to(before)
-                .map(drop)
-                .unwrap_or_else(|cause| note(format_args!("warning: {cause:#}")));
+            self.change_to(before).unwrap_or_else(|cause| note(format_args!("warning: {cause:#}")));
         }
         saved
     }
@@ -235,12 +233,16 @@ impl CopyFolder {
         checks.filter_map(std::future::ready).collect().await
     }
 
-    /// Deletes the copies of these withdrawals, and says how many chunks no other has had.
-    pub fn forget(&mut self, numbers: &[u64]) -> Result<usize> {
-        self.change_to(self.index.without(numbers))
+    /// Deletes the copies of these withdrawals, and gives the numbers of the others that keep some of their chunks.
+    pub fn forget(&mut self, numbers: &[u64]) -> Result<Vec<u64>> {
+        let (next, gone) =
+            (self.index.without(numbers), numbers.iter().filter_map(|it| self.index.get(*it)));
+        let keeps = |it: &&Purge| gone.clone().any(|gone| !gone.chunks.is_disjoint(&it.chunks));
+        let others = next.purges.iter().filter(keeps).map(|it| it.withdrawal.number).collect();
+        self.change_to(next).map(|()| others)
     }
 
-    fn change_to(&mut self, next: Index) -> Result<usize> {
+    fn change_to(&mut self, next: Index) -> Result<()> {
         let (gone, chunks) = (self.index.unneeded_by(&next), self.dir.join(CHUNKS));
         gone.iter().try_for_each(|chunk| remove(&self.file(chunk)))?;
         if chunks.exists() {
@@ -251,7 +253,7 @@ impl CopyFolder {
             [LINKS, INDEX, LOCK].iter().try_for_each(|name| remove(&self.dir.join(name)))?;
             // It may be a disk's top, or have a note of the staff's.
             fs::remove_dir(&self.dir).ok();
-            return Ok(gone.len());
+            return Ok(());
         }
         secret::replace(&self.dir.join(INDEX), &serde_json::to_string(&self.index)?)?;
         let links = self.index.purges.iter().flat_map(|it| {
@@ -263,7 +265,7 @@ impl CopyFolder {
         });
         let links = BTreeSet::from_iter(links.map(|link| link.to_string()));
         secret::replace(&self.dir.join(LINKS), &Vec::from_iter(links).join("\n"))?;
-        secret::create_dir(&chunks).map(|()| gone.len())
+        secret::create_dir(&chunks)
     }
 
     fn file(&self, chunk: &Address) -> PathBuf {

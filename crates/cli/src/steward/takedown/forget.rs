@@ -48,28 +48,30 @@ pub async fn run(
     for copies::Purge { withdrawal, chunks, .. } in &purges {
         let (number, what) = (withdrawal.number, &withdrawal.what);
         let last = chunks.iter().filter(|it| takedowns.is_purged(it)).count();
-        text.push(format!(
-            "This deletes the copy of withdrawal {number} ({what}), which is the last of {}.",
-            count(last, "chunk")
-        ));
+        let rest = match last {
+            0 => "all of which the nodes have".into(),
+            _ => format!("which is the last of {}", count(last, "chunk")),
+        };
+        text.push(format!("This deletes the copy of withdrawal {number} ({what}), {rest}."));
         shown.push(json!({ "number": number, "what": what, "chunks": last }));
     }
     console.report(&json!({ "forgotten": shown }), text.join("\n"))?;
     console::confirm(args.common.yes, "this cannot be undone").await?;
     args.store_spares(client).await?;
-    let all = BTreeSet::from_iter(purges.iter().flat_map(|it| &it.chunks)).len();
-    let left = all - copy.forget(&args.numbers)?;
+    let others = copy.forget(&args.numbers)?;
     let mut stored = Withdrawals::load(dir)?;
     for it in stored.all.iter_mut().filter(|it| purges.iter().any(|one| one.withdrawal.is_same(it)))
     {
         (it.copy, it.relies_on) = (None, BTreeSet::new());
     }
     stored.save(dir)?;
-    if left > 0 {
-        let (chunks, dir) = (count(left, "chunk"), quoted(&copy.dir));
-        note(format_args!("{dir} keeps {chunks} that the copy of another withdrawal has too."));
-    }
     note("The copy is deleted. Delete its backups too.");
+    for number in others {
+        note(format_args!(
+            "Careful: some of the same is still in {}, until `steward purge --forget {number}`.",
+            quoted(&copy.dir)
+        ));
+    }
     Ok(())
 }
 

@@ -228,3 +228,18 @@ fn a_later_purge_leaves_a_shared_file_that_the_undo_of_an_earlier_one_needs() ->
     archive.steward("withdraw --undo 1")?;
     archive.has_the_box()
 }
+
+#[test]
+fn forgetting_names_the_copy_of_an_undone_purge_that_has_the_same_chunks() -> Result<()> {
+    let archive = Archive::new(&["letters"])?.with_a_withdrawn_box()?;
+    for line in
+        ["purge 1", "purge --undo 1", "withdraw --undo 1", "withdraw letters/box", "purge 2"]
+    {
+        archive.steward(line)?;
+    }
+    let said = archive.shell.script("sectionstore steward purge --forget 2 --yes 2>&1")?;
+    assert!(said.contains("until `steward purge --forget 1`"), "{said}");
+    archive.steward("purge --forget 1")?;
+    assert!(!archive.shell.path("steward.purged").exists());
+    Ok(())
+}

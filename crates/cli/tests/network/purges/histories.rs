@@ -5,6 +5,7 @@
 //! the records that were deleted for good may lack a byte. `SEED` picks another history. It fixes the
 //! steps, but not how far a killed command gets.
 
+use std::collections::BTreeSet;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -34,6 +35,8 @@ struct Record {
     state: State,
     /// The link of its file `inner`, if that was also saved by itself. No search can find that out.
     inner: Option<String>,
+    /// The withdrawals under which it has been copied. An undo leaves the copy.
+    copies: BTreeSet<u64>,
 }
 
 struct History {
@@ -87,7 +90,13 @@ impl History {
                 archive.edit(&format!("put batch --into {path} --add")).map(|_| path)?
             }
         };
-        self.records.push(Record { what, folder, state: State::Served, inner });
+        self.records.push(Record {
+            what,
+            folder,
+            state: State::Served,
+            inner,
+            copies: BTreeSet::new(),
+        });
         Ok(())
     }
 
@@ -142,6 +151,7 @@ impl History {
         self.steward(&format!("purge {number} {versions} {copy}"))?;
         let own = self.archive.address(&format!("{}/own", self.records[at].folder))?;
         assert!(self.archive.await_deletion(number)?.contains(&own));
+        self.records[at].copies.extend(is_copied.then_some(number));
         self.records[at].state =
             if is_copied { State::Purged(number) } else { State::Gone(number) };
         Ok(())
@@ -156,7 +166,8 @@ impl History {
     /// Now and then from the backup, however old. By then the steward has heard of the inner record.
     fn forget(&mut self, at: usize, number: u64) -> Result<()> {
         let dir = ["steward", "backup"][self.draw(2)];
-        let line = format!("purge --forget {number} --copy steward.purged --dir {dir}");
+        let numbers = String::from_iter(self.records[at].copies.iter().map(|it| format!(" {it}")));
+        let line = format!("purge --forget{numbers} --copy steward.purged --dir {dir}");
         if let Some(inner) = self.records[at].inner.clone()
             && let chunk = self.archive.address(&format!("{}/inner", self.records[at].folder))?
             && self.archive.chunks(number, "purged")?.contains(&chunk)
