@@ -1,5 +1,7 @@
 # A date before 1970 aborted a node
 
+**Closed in 0.6.0 for handshakes with peers. Open, by reading, for those with relays.**
+
 **Found by** an independent test of clocks, with a library that fakes the date. Linux's own clock does not take such a date.
 
 **Cause.** At each handshake, rustls's default clock unwraps the time since 1970. iroh builds the TLS settings, and lets us name no other clock.
@@ -10,5 +12,7 @@
 
 **Cost.** One look at the clock for each handshake. The section removes a node that waits for long, as if it were switched off.
 
-**What is left.** The abort remains for a handshake that is under way as the clock jumps (`a_date_that_jumps_to_before_1970_during_a_handshake_aborts_nothing`, where a reader dials).
-By reading, so it does for one with a relay before the node has left. Our copy of noq-proto could give peers' handshakes another clock, which is untried. Those with relays take a changed copy of iroh or rustls.
+**A handshake that is under way** as the clock jumps still aborted in 0.5.0. iroh hands its TLS settings to our copy of noq-proto by value, which now gives them a clock that stops at 1970
+(`a_date_that_jumps_to_before_1970_during_a_handshake_aborts_nothing`).
+
+**What is left.** iroh-relay builds the settings for its TCP connections itself, and offers no way to their clock. So a jump in the two seconds before a node leaves can still meet a handshake with a relay. To mend that takes a changed copy of iroh-relay or rustls.

@@ -21,8 +21,8 @@ pub fn trusting_nobody() -> rustls::ClientConfig {
         .with_no_client_auth()
 }
 
-/// Whether the machine's date is one at which no handshake may begin. The library's clock would
-/// panic, and iroh lets us name no other.
+/// Whether the machine's date is one at which no handshake may begin. The clock of those with
+/// relays would panic, and iroh lets us name no other.
 pub fn is_before_1970() -> bool {
     std::time::UNIX_EPOCH.elapsed().is_err()
 }

@@ -109,10 +109,8 @@ fn a_node_waits_while_its_date_is_before_1970() -> Result<()> {
     Ok(())
 }
 
-/// Open: journal/bugs/date-before-1970-aborts-a-node.md. The dialler's handshake cannot end while the node is
-/// frozen, so the date jumps in the middle of it.
+/// The dialler's handshake cannot end while the node is frozen, so the date jumps in the middle of it.
 #[test]
-#[should_panic(expected = "it aborts")]
 fn a_date_that_jumps_to_before_1970_during_a_handshake_aborts_nothing() {
     let internet = Internet::new().unwrap();
     let machine = internet.server().unwrap();

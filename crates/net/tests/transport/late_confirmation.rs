@@ -20,7 +20,7 @@ fn transport() -> Arc<TransportConfig> {
     transport.into()
 }
 
-fn server_config() -> ServerConfig {
+pub fn server_config() -> ServerConfig {
     let tls = rustls::ServerConfig::builder_with_provider(iroh::tls::default_provider())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .unwrap()

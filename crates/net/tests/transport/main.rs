@@ -14,6 +14,7 @@ mod hostile;
 mod late_confirmation;
 mod limits;
 mod lists;
+mod long_tokens;
 mod party;
 mod relays;
 mod versions;
