@@ -1,6 +1,6 @@
 # A date before 1970 aborted a node
 
-**Closed in 0.6.0 for handshakes with peers. Open, by reading, for those with relays.**
+**Closed in 0.6.0 for handshakes with peers. Open for those with relays.**
 
 **Found by** an independent test of clocks, with a library that fakes the date. Linux's own clock does not take such a date.
 
@@ -15,4 +15,4 @@
 **A handshake that is under way** as the clock jumps still aborted in 0.5.0. iroh hands its TLS settings to our copy of noq-proto by value, which now gives them a clock that stops at 1970
 (`a_date_that_jumps_to_before_1970_during_a_handshake_aborts_nothing`).
 
-**What is left.** iroh-relay builds the settings for its TCP connections itself, and offers no way to their clock. So a jump in the two seconds before a node leaves can still meet a handshake with a relay. To mend that takes a changed copy of iroh-relay or rustls.
+**What is left.** iroh-relay builds the settings for its TCP connections itself, and offers no way to their clock. So a jump in the two seconds before a node leaves can still meet a handshake with a relay (`a_date_that_jumps_to_before_1970_during_a_handshake_with_a_relay_aborts_nothing`, which is expected to fail). To mend that takes a changed copy of iroh-relay or rustls.

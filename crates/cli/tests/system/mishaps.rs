@@ -155,3 +155,33 @@ fn a_node_names_its_public_address_although_its_machine_has_many_bridges() -> Re
     assert!(sockets.starts_with(&format!("[\"{}:", second.ip)), "{sockets}");
     Ok(())
 }
+
+/// Open: journal/bugs/date-before-1970-aborts-a-node.md. The relay is frozen while the node dials it.
+#[test]
+#[should_panic(expected = "it aborts")]
+fn a_date_that_jumps_to_before_1970_during_a_handshake_with_a_relay_aborts_nothing() {
+    let internet = Internet::new().unwrap();
+    let machine = internet.server().unwrap();
+    let node = found(&machine, "").unwrap();
+    let serve = format!("exec sectionstore relay --ticket ticket --address {}:4920", machine.ip);
+    let relay = machine.spawn(&serve, "relay.log");
+    let word = relay.says("relay1").unwrap();
+    machine.run(&format!("sectionstore steward relays {word} --ticket ticket")).unwrap();
+    machine.run("sectionstore status --fresh-ticket --ticket ticket > relayed").unwrap();
+    drop(node);
+    let offset = UNIX_EPOCH.elapsed().unwrap().as_secs() + 86_400;
+    let start = format!("exec env {FAKED} sectionstore node --dir founder --ticket relayed");
+    // The node may look at its clock, and leave, before the relay has thawed.
+    for attempt in 0..5 {
+        relay.signal(Signal::STOP).unwrap();
+        machine.run("echo +0 > clock").unwrap();
+        let node = machine.spawn(&start, &format!("{attempt}.log"));
+        let unread = "ss -Htn state established sport = 4920 | grep -qv '^0 '";
+        wait_for("the start of a handshake", || machine.run(unread)).unwrap();
+        machine.run(&format!("echo -{offset} > new; mv new clock")).unwrap();
+        relay.signal(Signal::CONT).unwrap();
+        wait_until("its end", || Ok(node.count("panicked") + node.count("before 1970") > 0))
+            .unwrap();
+        assert_eq!(node.count("panicked"), 0, "it aborts");
+    }
+}
