@@ -167,7 +167,11 @@ fn main() -> Result<()> {
         #[cfg(target_os = "linux")]
         Command::Overlay(overlay) => overlay.run(),
         #[cfg(target_os = "linux")]
-        Command::Routers(_) if env::var_os(ISOLATED).is_none() => isolate(),
+        Command::Routers(_) | Command::Figure(Figure::Events(_))
+            if env::var_os(ISOLATED).is_none() =>
+        {
+            isolate()
+        }
         #[cfg(target_os = "linux")]
         Command::Reads(reads) => process::exit(i32::from(!reads.run(&binary)?)),
         #[cfg(target_os = "linux")]

@@ -18,6 +18,20 @@ impl Process {
         kill_process(pid, signal).with_context(|| format!("process {} has ended", self.0))
     }
 
+    /// Keeps all its threads to these cores.
+    pub fn keep_to(self, cores: &[usize]) -> Result<()> {
+        let mut command = Command::new("taskset");
+        command.args([
+            "--all-tasks",
+            "--pid",
+            "--cpu-list",
+            &core_list(cores),
+            &self.0.to_string(),
+        ]);
+        // It fails if a thread ends meanwhile.
+        output(&mut command).or_else(|_| output(&mut command)).map(drop)
+    }
+
     /// Its resident memory now.
     pub fn rss_mib(self) -> Result<f64> {
         self.memory_mib("status", "VmRSS:")
@@ -74,6 +88,11 @@ impl Drop for Child {
             eprintln!("cannot end process {}: {error}", self.0.id());
         }
     }
+}
+
+/// As `taskset` takes them.
+pub fn core_list(cores: &[usize]) -> String {
+    Vec::from_iter(cores.iter().map(usize::to_string)).join(",")
 }
 
 /// Runs `command` to its end, and gives what it printed.

@@ -5,6 +5,8 @@
 #[cfg(target_os = "linux")]
 mod aged;
 mod crowded;
+#[cfg(target_os = "linux")]
+mod events;
 mod flood;
 mod large;
 mod loopback;
@@ -44,6 +46,9 @@ pub enum Figure {
     /// Makes years of history, and measures what a reader, a gateway, a node and an audit pay for them
     #[cfg(target_os = "linux")]
     Aged(aged::Aged),
+    /// Measures the bytes, handshakes and processor time that joins and deaths cost one section
+    #[cfg(target_os = "linux")]
+    Events(events::Events),
 }
 
 impl Figure {
@@ -60,6 +65,11 @@ impl Figure {
             Self::Loopback(loopback) => loopback.measure(binary),
             #[cfg(target_os = "linux")]
             Self::Aged(aged) => aged.measure(binary),
+            #[cfg(target_os = "linux")]
+            Self::Events(events) => {
+                events::Events::prepare_loopback()?;
+                on(binary, &events.dev(), |n| events.measure(n))
+            }
         }
     }
 }

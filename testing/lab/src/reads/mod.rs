@@ -5,6 +5,8 @@
 
 mod blackout;
 mod cores;
+mod first;
+mod people;
 mod publish;
 mod row;
 mod stage;
@@ -34,8 +36,9 @@ const FOLDER: &str = "SECTIONSTORE_LAB_FOLDER";
 #[derive(Clone, Debug, clap::Args)]
 pub struct Reads {
     /// Each as KIND[,OPTION[=VALUE]]..., such as faults,rate=48,seconds=220,skew=0.9. The kinds are calm, ranges,
-    /// faults, storm, publish, new, restarted, idle, small, crawler, crowd and blackout. The options are rate,
-    /// seconds, skew, warm, cores, times and routers; way and pace for publish; pause for idle; and dark, over and after for blackout
+    /// faults, storm, publish, new, restarted, idle, first, capacity, people, small, crawler, crowd and blackout.
+    /// The options are rate, seconds, skew, warm, cores, times and routers; way and pace for publish; pause for idle and first;
+    /// gateways for first; crawl, addresses, small and die for people; and dark, over and after for blackout
     #[arg(default_values = ALL)]
     rows: Vec<Row>,
     /// A sectionstore binary, and after spaces any options for its `dev`. Several take turns [default: --binary]
@@ -55,6 +58,9 @@ pub struct Reads {
     /// Records of 2 MiB. Each takes 25 MB of memory
     #[arg(long, default_value_t = 400, value_parser = clap::value_parser!(u16).range(1..))]
     records: u16,
+    /// Files of 16 KiB. A crawl of them needs thousands
+    #[arg(long, default_value_t = 400, value_parser = clap::value_parser!(u16).range(1..))]
+    small: u16,
     /// The least seconds that the nodes get behind their links before the first row
     #[arg(long, default_value_t = 20)]
     rest: u64,
@@ -92,7 +98,7 @@ impl Reads {
             return self.play(number.parse()?, folder.as_ref());
         }
         let has_faults =
-            |row: &Row| matches!(row.kind, Kind::Faults | Kind::Storm | Kind::Blackout);
+            |row: &Row| matches!(row.kind, Kind::Faults | Kind::Storm) || row.is_a_networks_last();
         ensure!(
             !self.rows.iter().any(|row| row.routers && has_faults(row)),
             "nodes behind routers cannot be given faults"
@@ -121,9 +127,9 @@ impl Reads {
         Ok(is_sound)
     }
 
-    /// For each network, the build of its nodes and its rows. None is used again after a blackout.
+    /// For each network, the build of its nodes and its rows.
     fn networks(&self) -> Vec<(usize, &[Row])> {
-        let groups = self.rows.chunk_by(|a, b| a.routers == b.routers && a.kind != Kind::Blackout);
+        let groups = self.rows.chunk_by(|a, b| a.routers == b.routers && !a.is_a_networks_last());
         let builds = if self.same_nodes { 1 } else { self.builds.len() };
         let round = groups.flat_map(|rows| (0..builds).map(move |build| (build, rows)));
         Vec::from_iter(round).repeat(self.rounds.into())
@@ -134,7 +140,7 @@ impl Reads {
         let widths = self
             .rows
             .iter()
-            .map(|row| row.name.len().max(if row.kind == Kind::Blackout { 22 } else { 0 }));
+            .map(|row| row.name.len().max(if row.kind == Kind::Blackout { 22 } else { 12 }));
         let letter = ('A'..='Z').nth(build).filter(|_| self.builds.len() > 1);
         format!(
             "{}{name:1$}",

@@ -8,10 +8,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use clap::{Parser, ValueEnum};
 
-use super::blackout;
+use super::people::Crawl;
 use super::publish::Publishing;
 use super::stage::{RECORD_BYTES, Stage};
 use super::tally::{Tally, finish};
+use super::{blackout, first};
 use crate::faults::timeline::Phase;
 use crate::gateway::GatewayProcess;
 use crate::{Gateway, Load, Record, Victims, Workload};
@@ -36,6 +37,10 @@ pub const ALL: [&str; 17] = [
     "calm,routers",
     "restarted,routers,times=5",
 ];
+/// A gateway is within its capacity while its p99 is under so many milliseconds.
+const TOLERABLE_MS: f64 = 350.0;
+/// The most reads a second before a row.
+const WARM_UP_RATE: u32 = 48;
 /// What the rows with a cache give it, and how many records they read.
 const CACHE: (u32, usize) = (512, 50);
 
@@ -49,6 +54,9 @@ pub enum Kind {
     New,
     Restarted,
     Idle,
+    First,
+    Capacity,
+    People,
     Small,
     Crawler,
     Crowd,
@@ -72,8 +80,8 @@ pub struct Row {
     warm: u64,
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     cores: Option<u16>,
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
-    times: u64,
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    pub times: u32,
     #[arg(long)]
     pub routers: bool,
     /// A gateway closes a connection five minutes after its last read.
@@ -87,6 +95,10 @@ pub struct Row {
     pub after: u64,
     #[command(flatten)]
     publishing: Publishing,
+    #[command(flatten)]
+    crawl: Crawl,
+    #[arg(long, default_value_t = 48, value_parser = clap::value_parser!(u16).range(2..))]
+    gateways: u16,
 }
 
 impl FromStr for Row {
@@ -100,14 +112,25 @@ impl FromStr for Row {
 
 impl Row {
     pub fn length(&self) -> Duration {
-        let is_short = [Kind::New, Kind::Restarted, Kind::Idle, Kind::Small, Kind::Crawler]
-            .contains(&self.kind);
+        let is_short =
+            [Kind::New, Kind::Restarted, Kind::Idle, Kind::Capacity, Kind::Small, Kind::Crawler]
+                .contains(&self.kind);
         Duration::from_secs(self.seconds.unwrap_or(if is_short { 10 } else { 60 }))
+    }
+
+    /// Whether it leaves the network unfit for another row.
+    pub fn is_a_networks_last(&self) -> bool {
+        self.kind == Kind::Blackout || self.crawl.die > 0
     }
 
     /// Adds the row's reads to `tally`, each time through a gateway of their own.
     pub fn play(&self, stage: &Stage, tally: &mut Tally) -> Result<()> {
-        for seed in 1..=self.times {
+        stage.make_way(self.cores)?;
+        for seed in 1..=self.times.into() {
+            if self.kind == Kind::First {
+                first::play(stage, self.gateways, Duration::from_secs(self.pause), tally)?;
+                continue;
+            }
             let is_cached = [Kind::Small, Kind::Crawler, Kind::Crowd].contains(&self.kind);
             let (map, cache_mib) = (stage.new_map()?, if is_cached { CACHE.0 } else { 0 });
             let start = || stage.gateway(&map, cache_mib, self.cores);
@@ -115,7 +138,9 @@ impl Row {
             if self.kind == Kind::New {
                 tally.worst("ready_s", ready.as_secs_f64());
             } else if !is_cached {
-                let warm_up = self.load(&gateway.http, &stage.records, 0);
+                // A gateway that is cold may not bear the rate that a warm one does.
+                let gentle = Self { rate: self.rate.min(WARM_UP_RATE), ..self.clone() };
+                let warm_up = gentle.load(&gateway.http, &stage.records, 0);
                 sleep(Duration::from_secs(self.warm));
                 finish(warm_up)?;
             }
@@ -139,12 +164,16 @@ impl Row {
 
     /// Starts to read `records` at the row's rate.
     pub fn load(&self, gateway: &Gateway, records: &[Record], seed: u64) -> Load {
-        let (Self { rate, skew, .. }, ranges) = (self, u8::from(self.kind == Kind::Ranges));
-        let options = format!("--rate {rate} --skew {skew} --ranges {ranges} --seed {seed}");
-        reads(gateway, records, &options)
+        reads(gateway, records, &self.options(seed))
     }
 
-    fn wait(&self) -> Result<()> {
+    /// Those of `lab load`.
+    pub fn options(&self, seed: u64) -> String {
+        let (Self { rate, skew, .. }, ranges) = (self, u8::from(self.kind == Kind::Ranges));
+        format!("--rate {rate} --skew {skew} --ranges {ranges} --seed {seed}")
+    }
+
+    pub fn wait(&self) -> Result<()> {
         sleep(self.length());
         Ok(())
     }
@@ -167,7 +196,33 @@ impl Row {
             }
             Kind::Publish => self.publishing.play(stage, (gateway, load), self.length(), tally),
             Kind::Blackout => blackout::play(self, stage, gateway, tally, seed),
+            Kind::People => self.crawl.play(self, stage, gateway, tally, seed),
+            Kind::Capacity => self.climb(stage, gateway, tally, seed),
             _ => tally.watch(stage, gateway, load, || self.wait()),
+        }
+    }
+
+    /// Raises the rate by a quarter at a time. The line is that of the last rate that was served in time.
+    fn climb(
+        &self,
+        stage: &Stage,
+        gateway: &GatewayProcess,
+        tally: &mut Tally,
+        seed: u64,
+    ) -> Result<()> {
+        let mut row = self.clone();
+        loop {
+            let mut step = Tally::default();
+            let load = || row.load(&gateway.http, &stage.records, seed);
+            step.watch(stage, gateway, load, || self.wait())?;
+            step.worst("rate", row.rate.into());
+            if !step.p99().is_some_and(|ms| ms < TOLERABLE_MS) {
+                step.note_refusals(self.length());
+                *tally.part("beyond") = step;
+                return Ok(());
+            }
+            *tally = step;
+            row.rate += row.rate.div_ceil(4);
         }
     }
 
@@ -199,9 +254,10 @@ impl Row {
         };
         match self.kind {
             Kind::Small => {
-                fill(&stage.small)?;
+                let small = &stage.small[..stage.small.len().min(CACHE.1)];
+                fill(small)?;
                 let before = tally.reads();
-                tally.watch(stage, gateway, || clients(http, &stage.small, 64), || self.wait())?;
+                tally.watch(stage, gateway, || clients(http, small, 64), || self.wait())?;
                 tally.worst(
                     "reads_per_s",
                     (tally.reads() - before) as f64 / self.length().as_secs_f64(),
@@ -237,8 +293,13 @@ impl Row {
 
 /// Starts to read `records`, and nothing else, with these `options` of `lab load`.
 pub fn reads(gateway: &Gateway, records: &[Record], options: &str) -> Load {
+    reads_from(vec![gateway.clone()], records, options)
+}
+
+/// The same from several `clients`, who take turns.
+pub fn reads_from(clients: Vec<Gateway>, records: &[Record], options: &str) -> Load {
     let options = format!("--records {} --writes 0 --first-reads 0 {options}", records.len());
-    Load::over(vec![gateway.clone()], &Workload::with(&options), records.to_vec())
+    Load::over(clients, &Workload::with(&options), records.to_vec())
 }
 
 #[cfg(test)]
@@ -256,7 +317,8 @@ mod tests {
 
     #[test]
     fn a_mistyped_row_is_refused() {
-        for text in ["", "clam", "calm,rat=3", "calm,rate=0", "blackout,dark=100"] {
+        for text in ["", "clam", "calm,rat=3", "calm,rate=0", "blackout,dark=100", "people,die=20"]
+        {
             assert!(text.parse::<Row>().is_err(), "{text}");
         }
     }

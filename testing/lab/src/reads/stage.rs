@@ -18,7 +18,7 @@ use super::{Build, Reads, cores};
 use crate::gateway::{GatewayProcess, RUNTIME};
 use crate::homes::{self, Carried, Emulator};
 use crate::map::HOLDERS;
-use crate::process::output;
+use crate::process::{core_list, output};
 use crate::routers::World;
 use crate::wait::await_spares;
 use crate::{Address, Content, Network, Node, Process, Record, Routes, wait_for_repair};
@@ -28,8 +28,9 @@ pub const RECORD_BYTES: u64 = 2 << 20;
 pub const NAME: &str = "sample/lab";
 /// A read that takes longer is a miss, and a gateway that takes longer to get ready has failed.
 pub const PATIENCE: Duration = Duration::from_secs(30);
-/// How many small records there are, and their bytes.
-const SMALL: (usize, u64) = (50, 16 << 10);
+const SMALL_BYTES: u64 = 16 << 10;
+/// How many small files there are in [`NAME`].
+const NAMED: usize = 50;
 /// One gateway keeps too few uploads under way to fill a large machine.
 const UPLOADERS: usize = 4;
 /// Each look at whether the nodes are at rest takes this long.
@@ -82,7 +83,7 @@ impl Stage {
         let (records, small, named, chunks, idle_cores) = Default::default();
         let (dir, out, reader) = (dir.into(), dir.into(), build.binary.clone());
         let mut stage = Self { nodes, dir, reader, out, records, small, named, chunks, idle_cores };
-        stage.fill(options.records.into())?;
+        stage.fill(options.records.into(), options.small.into())?;
         say("the records are saved");
         await_spares(|line| output(&mut stage.command(line)?))?;
         say("all copies are made");
@@ -98,27 +99,21 @@ impl Stage {
         Ok(stage)
     }
 
-    fn fill(&mut self, count: usize) -> Result<()> {
-        let series = |(count, len)| Content::series(fastrand::u64(..), count, len);
+    fn fill(&mut self, count: usize, small: usize) -> Result<()> {
+        let series = |count, len| Content::series(fastrand::u64(..), count, len);
         let save = |contents: &[Content]| {
             let (gateway, _) = self.gateway(&self.new_map()?, 0, None)?;
             let records = gateway.http.save_all(contents)?;
             gateway.stop().map(|()| records)
         };
-        let contents = [series((count, RECORD_BYTES)), series(SMALL)].concat();
-        let saved = thread::scope(|scope| {
-            let shares = contents.chunks(contents.len().div_ceil(UPLOADERS));
-            let saves = Vec::from_iter(shares.map(|share| scope.spawn(|| save(share))));
-            saves
-                .into_iter()
-                .map(|it| it.join().expect("saving does not panic"))
-                .collect::<Result<Vec<_>>>()
-        })?;
-        self.records = saved.concat();
-        self.small = self.records.split_off(count);
+        let save_all = |contents: Vec<Content>| {
+            side_by_side(contents.chunks(contents.len().div_ceil(UPLOADERS)), save)
+        };
+        let records = save_all(series(count, RECORD_BYTES))?.concat();
+        (self.records, self.small) = (records, save_all(series(small, SMALL_BYTES))?.concat());
         if let Nodes::Dev(..) = self.nodes {
             let named = |content: Content| Record { link: content.seed.to_string(), content };
-            self.named = series(SMALL).into_iter().map(named).collect();
+            self.named = series(NAMED, SMALL_BYTES).into_iter().map(named).collect();
             self.save(&format!("put --into {NAME}"), self.folder(&self.named)?.path())?;
         }
         Ok(())
@@ -213,7 +208,7 @@ impl Stage {
             .get(..cores.map_or(allowed.len(), usize::from))
             .context("this machine has too few cores")?;
         let mut command = Command::new("taskset");
-        command.arg("-c").arg(Vec::from_iter(cores.iter().map(usize::to_string)).join(","));
+        command.arg("-c").arg(core_list(cores));
         // After the emulator and the readers, and before the nodes.
         command.args(["nice", "-n", "5"]).arg(&self.reader);
         let ((ticket, grant), began) = (self.words()?, Instant::now());
@@ -241,12 +236,24 @@ impl Stage {
         }
     }
 
-    /// The processor seconds of each node that runs, by its process id.
-    pub fn node_seconds(&self) -> Result<BTreeMap<i32, f64>> {
-        let processes: Vec<Process> = match &self.nodes {
+    fn processes(&self) -> Result<Vec<Process>> {
+        Ok(match &self.nodes {
             Nodes::Dev(network, _) => network.nodes()?.iter().map(Node::process).collect(),
             Nodes::BehindRouters(world) => world.nodes().collect(),
-        };
+        })
+    }
+
+    /// Keeps the nodes that run now off the cores of a gateway that has so many, unless it has all.
+    pub fn make_way(&self, gateways_cores: Option<u16>) -> Result<()> {
+        let allowed = cores::allowed()?;
+        let rest = gateways_cores.and_then(|count| allowed.get(usize::from(count)..));
+        let rest = rest.filter(|it| !it.is_empty()).unwrap_or(&allowed);
+        self.processes()?.iter().try_for_each(|node| node.keep_to(rest))
+    }
+
+    /// The processor seconds of each node that runs, by its process id.
+    pub fn node_seconds(&self) -> Result<BTreeMap<i32, f64>> {
+        let processes = self.processes()?;
         Ok(processes.iter().filter_map(|it| Some((it.0, it.cpu().ok()?.as_secs_f64()))).collect())
     }
 
@@ -277,4 +284,15 @@ impl Stage {
         ensure!(crashed.is_empty(), "nodes have crashed: {crashed:?}");
         Ok(())
     }
+}
+
+/// Does `work` for each of `items` in a thread of its own.
+pub fn side_by_side<I: Send, T: Send>(
+    items: impl Iterator<Item = I>,
+    work: impl Fn(I) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
+    thread::scope(|scope| {
+        let threads = Vec::from_iter(items.map(|item| scope.spawn(|| work(item))));
+        threads.into_iter().map(|it| it.join().expect("the work does not panic")).collect()
+    })
 }

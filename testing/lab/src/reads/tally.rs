@@ -1,7 +1,7 @@
 //! What a row's reads took and cost, and the line of the table that says so.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
@@ -38,7 +38,7 @@ pub struct Tally {
     hedges: f64,
     /// Of the cores that the lab may use: the ticks in which they were busy, and all ticks.
     ticks: [f64; 2],
-    carried: Carried,
+    pub carried: Carried,
     pub notes: BTreeMap<&'static str, f64>,
     pub error: Option<String>,
 }
@@ -71,6 +71,41 @@ impl Tally {
             *sum += after - before;
         }
         outcome
+    }
+
+    /// Adds what `other` has cost, and none of its reads.
+    pub fn add_costs(&mut self, other: Self) {
+        self.seconds += other.seconds;
+        self.gateway_seconds += other.gateway_seconds;
+        self.node_seconds += other.node_seconds;
+        self.served_bytes += other.served_bytes;
+        self.fetched_bytes += other.fetched_bytes;
+        self.hedges += other.hedges;
+        self.ticks = [0, 1].map(|at| self.ticks[at] + other.ticks[at]);
+        self.carried.add(other.carried);
+    }
+
+    /// For a line whose misses hide the rest: notes how many reads were served in `length`, and how long
+    /// those and the misses took.
+    pub fn note_refusals(&mut self, length: Duration) {
+        let [served, missed] = [true, false].map(|is_served| self.times(is_served));
+        self.notes.insert("served_per_s", served.len() as f64 / length.as_secs_f64());
+        for (name, times) in [("served_p99", served), ("missed_p99", missed)] {
+            self.notes.extend(percentile(&times, times.len(), 990).map(|ms| (name, ms)));
+        }
+    }
+
+    /// Milliseconds, in order.
+    fn times(&self, is_served: bool) -> Vec<f64> {
+        let traces = self.traces.iter().filter(|trace| trace.failure.is_none() == is_served);
+        let mut times = Vec::from_iter(traces.map(|trace| trace.ms));
+        times.sort_unstable_by(f64::total_cmp);
+        times
+    }
+
+    /// None if it is a miss.
+    pub fn p99(&self) -> Option<f64> {
+        percentile(&self.times(true), self.reads(), 990)
     }
 
     pub fn reads(&self) -> usize {
@@ -106,9 +141,7 @@ impl Tally {
 
     /// The columns of [`HEADER`], and the notes.
     pub fn line(&self) -> String {
-        let answered = self.traces.iter().filter(|trace| trace.failure.is_none());
-        let (reads, mut times) = (self.reads(), Vec::from_iter(answered.map(|trace| trace.ms)));
-        times.sort_unstable_by(f64::total_cmp);
+        let (reads, times) = (self.reads(), self.times(true));
         let [p50, p99, p999, max] =
             [500, 990, 999, 1000].map(|rank| match percentile(&times, reads, rank) {
                 _ if reads == 0 || rank == 999 && reads < READS_FOR_P999 => "-".into(),
@@ -191,6 +224,14 @@ mod tests {
         assert_eq!(times(&tally(9_999, 0)), "9999 0 5000 9900 - 9999");
         assert_eq!(times(&tally(10_000, 0)), "10000 0 5000 9900 9990 10000");
         assert_eq!(times(&tally(10_000, 11)), "10000 11 5011 9911 miss miss");
+    }
+
+    #[test]
+    fn served_reads_and_misses_are_timed_apart() {
+        let mut tally = tally(300, 100);
+        tally.note_refusals(Duration::from_secs(10));
+        let expected = [("missed_p99", 99.0), ("served_p99", 298.0), ("served_per_s", 20.0)];
+        assert_eq!((tally.p99(), tally.notes), (None, expected.into()));
     }
 
     #[test]
