@@ -78,6 +78,9 @@ pub struct Options {
     /// Flags for `steward init`
     #[arg(long, default_value = kit::PARAMETERS, allow_hyphen_values = true)]
     pub parameters: String,
+    /// Begin only once a section seats so many elders, and fail if none comes to
+    #[arg(long, default_value_t = 1)]
+    pub seats: usize,
     /// Further options of `sectionstore node`, such as '--capacity 10GB'. Several are dealt in turn
     #[arg(long, allow_hyphen_values = true)]
     pub node_flags: Vec<String>,
@@ -237,6 +240,9 @@ impl<'a> Run<'a> {
         let (client, spared) = connect(options, &kit.ticket)?;
         let observer = Observer::start(client, kit.ticket.clone(), recorder.clone());
         grow(&mut fleet, &observer, &Vec::from_iter(0..options.nodes))?;
+        wait_until(&format!("a section with {} elders", options.seats), || {
+            Ok(observer.sections().iter().any(|it| it.authority.seats.len() >= options.seats))
+        })?;
 
         let ticket = observer.ticket();
         let clients = (0..CLIENTS).map(|_| connect(options, &ticket));
