@@ -372,7 +372,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn nor_is_a_withdrawal_or_its_undoing() {
+    async fn a_withdrawal_or_undo_that_no_node_has_taken_is_not_saved_with_the_map() {
         let (cast, mut notices) = (Cast::new(Params::default()), Notices::default());
         for list in [List::new([[1; 32]]).0, List::default()] {
             let key = &cast.steward().secret;

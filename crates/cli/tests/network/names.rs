@@ -371,7 +371,7 @@ fn a_withdrawn_version_hides_no_twin_of_a_file_that_came_later() -> Result<()> {
 
 #[test]
 #[should_panic(expected = "may have had both spellings")]
-fn nor_of_one_that_came_with_the_very_next_version() {
+fn a_withdrawn_version_hides_no_twin_of_a_file_that_came_with_the_very_next_version() {
     let network = start("--nodes 5 --elders 1 --gateways 0");
     let (shell, steward) = (Shell::of(&network), network.dir().join("steward"));
     shell.script("mkdir box; echo 1 > box/a; echo 2 > u\u{308}").unwrap();

@@ -146,7 +146,7 @@ fn an_invite_is_not_in_the_list_of_processes() {
 }
 
 #[test]
-fn nor_is_a_gateways_token() -> Result<()> {
+fn a_gateways_token_is_not_in_the_list_of_processes() -> Result<()> {
     let shell = Shell::new();
     let ticket = shell.run("steward init --address 127.0.0.1:9")?;
     let (grant, token, port) = (shell.run("steward grant")?, "5ec2e7".repeat(6), free_port());

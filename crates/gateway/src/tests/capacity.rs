@@ -161,7 +161,7 @@ async fn one_browsers_downloads_from_slow_nodes_get_nobody_refused() {
 
 /// Forty of the others wait at a time.
 #[tokio::test(start_paused = true)]
-async fn nor_do_they_where_many_others_are_waiting() {
+async fn one_browsers_slow_downloads_get_nobody_refused_where_many_others_are_waiting() {
     for downloads in [0, 6] {
         let site = Site::with(Config { cache_mib: 0, ..Config::default() }, Memory::new(MIB)).await;
         let (mut large, mut small) = (Vec::new(), Vec::new());
@@ -185,7 +185,7 @@ async fn nor_do_they_where_many_others_are_waiting() {
 
 /// All of each record is asked for before its headers, and six requests are too few to be shed.
 #[tokio::test(start_paused = true)]
-async fn nor_does_an_address_that_fetches_one_record_after_another_on_six_connections() {
+async fn an_address_that_fetches_record_after_record_on_six_connections_gets_nobody_refused() {
     let site = Site::with(Config { cache_mib: 0, ..Config::default() }, Memory::new(MIB)).await;
     let large = join_all((0..24).map(async |n| site.save(&random(4 * MIB - n)).await)).await;
     let small = join_all((0..150u32).map(async |n| site.save(&n.to_le_bytes()).await)).await;

@@ -254,7 +254,7 @@ async fn a_path_in_the_collection_takes_one_round_trip_even_if_a_folder_was_unav
 }
 
 #[tokio::test(start_paused = true)]
-async fn so_does_one_in_any_tree_that_a_reader_has_opened() {
+async fn a_path_in_any_tree_that_a_reader_has_opened_takes_one_round_trip() {
     let site = site(Config::default()).await;
     let (root, path) = collection(&site.memory, 20);
     assert_eq!(open(&site, &format!("{root}/box-0/book-0"), "0.0-1.jp2", &[]).await, 4);

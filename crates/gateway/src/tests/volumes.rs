@@ -210,7 +210,7 @@ async fn canvas(name: &str, bytes: Vec<u8>) -> Value {
 }
 
 #[tokio::test]
-async fn so_it_has_with_late_exif_fields_and_with_the_oldest_bmp_header() {
+async fn a_canvas_has_the_right_size_with_late_exif_fields_and_the_oldest_bmp_header() {
     let mut photo = b"\xff\xd8\xff\xe1\x80\x00Exif\0\0II*\0\0\x50\0\0".to_vec();
     photo.resize(12 + 0x5000, 0);
     photo.extend(b"\x01\0\x12\x01\x03\0\x01\0\0\0\x06");

@@ -204,7 +204,7 @@ async fn gaps_on_many_paths_do_not_make_the_quic_library_panic() {
 
 /// A close carries the acknowledgments of all paths, also those that have been sent before.
 #[tokio::test]
-async fn nor_do_they_crowd_out_the_close_of_their_connection() {
+async fn gaps_on_many_paths_do_not_crowd_out_the_close_of_their_connection() {
     let config = config(0);
     let (meter, node) = (config.meter.clone(), Party::new(config).await);
     let mut stranger = leave_gaps(&node.peer).await;

@@ -83,7 +83,7 @@ async fn many_sources_that_each_read_one_chunk_slowly_do_not_keep_a_reader_out()
 
 /// They hold whole chunks, or pieces, and ask anew whenever they lose their room.
 #[tokio::test]
-async fn nor_do_slow_sources_that_keep_asking_keep_a_gateways_reads_out() {
+async fn slow_sources_that_keep_asking_do_not_keep_a_gateways_reads_out() {
     let mut node = Party::node(1).await;
     let peer = node.peer.clone();
     for number in 1..=100 {
@@ -178,7 +178,7 @@ async fn many_sources_that_each_write_one_chunk_slowly_do_not_keep_a_writer_out(
 }
 
 #[tokio::test]
-async fn nor_do_those_that_show_a_homemade_or_a_revoked_grant() {
+async fn slow_writers_with_a_homemade_or_a_revoked_grant_do_not_keep_a_writer_out() {
     let cast = Cast::new(Params::default());
     let (network, thief) = (&cast.network, key("thief", 0));
     let homemade = Grant::issue(network, &impostor(network, &thief), thief.clone());

@@ -158,7 +158,7 @@ async fn a_low_allowance_does_not_shut_out_those_whom_the_node_asks_the_way() {
 
 /// A table of zones is megabytes, and a joiner fetches it before it knows any member.
 #[tokio::test]
-async fn nor_those_from_whom_it_fetches_the_stewards_lists() {
+async fn a_low_allowance_does_not_shut_out_those_from_whom_a_node_fetches_the_stewards_lists() {
     let (cast, mut notices) = (Cast::new(Params::default()), Notices::default());
     let (list, pieces) = List::new((0..250_000u32).map(|n| Hash::of("item", &n.to_le_bytes()).0));
     notices.amend_steward(&cast.network, &cast.steward().secret, |n| n.zones = list).unwrap();
@@ -178,7 +178,7 @@ async fn nor_those_from_whom_it_fetches_the_stewards_lists() {
 
 /// Any stranger can have a node dial it, by claiming a later generation and naming its own nodes.
 #[tokio::test]
-async fn but_being_dialled_does_not_let_a_stranger_use_the_allowance_up() {
+async fn being_dialled_does_not_let_a_stranger_use_the_allowance_up() {
     let (mut node, other) = (low_node(LEAST_BYTES).await, Party::node(1).await.serve());
     assert!(calls_until_closed(&mut node, &other, read(MIB)).await <= 5);
 }
@@ -319,7 +319,7 @@ async fn confirmations_do_not_use_up_the_ration_for_a_members_probes() {
 
 /// A node answers a note from behind with one of its own, whoever has sent it.
 #[tokio::test]
-async fn nor_do_the_notes_that_a_stranger_draws() {
+async fn the_notes_that_a_stranger_draws_do_not_use_up_the_ration_for_a_members_probes() {
     const SLOW: u64 = 100;
     let mut limited = Party::new(Config { upload: Some(SLOW), ..config(0) }).await;
     let (mut stranger, start) = (Party::node(1).await, Instant::now());

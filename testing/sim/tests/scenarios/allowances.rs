@@ -133,7 +133,7 @@ fn with_any_tenth_of_all_nodes_run_low_no_read_fails_and_repair_is_on_time() {
 }
 
 #[test]
-fn nor_if_that_tenth_is_all_but_one_of_a_records_keepers() {
+fn no_read_fails_if_all_but_one_of_a_records_keepers_have_run_low() {
     a_tenth_runs_low(2, |world, chunk| closest(world, chunk, 6));
 }
 
@@ -185,7 +185,7 @@ fn no_one_source_can_use_up_the_readers_share_and_so_hide_a_record() {
 }
 
 #[test]
-fn nor_can_it_by_having_members_pass_its_requests_on() {
+fn no_source_can_use_up_the_readers_share_by_having_members_pass_its_requests_on() {
     let mut world = World::grown(heavy(Setup::new(4).one_section(4)), 7);
     let (publisher, (address, chunk)) = (world.add_client(), world.new_chunk(CHUNK));
     world.write(publisher, (address, chunk.clone())).unwrap();

@@ -315,7 +315,7 @@ fn brief_silences_towards_one_elder_after_another_do_not_add_up() {
 }
 
 #[test]
-fn nor_do_the_reports_of_elders_that_restart_and_so_take_nothing_back() {
+fn the_reports_of_elders_that_restart_and_so_take_nothing_back_do_not_add_up() {
     silences_do_not_add_up(World::restart);
 }
 

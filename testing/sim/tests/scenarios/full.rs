@@ -224,7 +224,7 @@ fn adults_with_room_hear_who_is_full_although_many_are_dead() {
 }
 
 #[test]
-fn so_they_do_with_two_spares() {
+fn with_two_spares_adults_with_room_hear_who_is_full_although_many_are_dead() {
     (1..=4).for_each(|seed| assert_five_copies_in_time(seed, 2));
 }
 

@@ -182,7 +182,7 @@ fn s05_a_successor_that_has_just_died_is_never_seated_and_keeps_its_rank() {
 
 /// A quorum's "ready" makes the handover valid. The liar hands it to the others, and proposes it in its turn.
 #[test]
-fn nor_can_a_lying_elder_have_that_successor_seated() {
+fn a_lying_elder_cannot_have_a_successor_seated_that_has_just_died() {
     for turn in 0..2 {
         let mut world = one_section(5, 13, 24);
         let dead = elders(&world)[0];

@@ -53,7 +53,7 @@ fn one_elder_cannot_undo_a_demotion() {
 }
 
 #[test]
-fn nor_can_it_once_the_demoted_node_has_gone_and_joined_again() {
+fn one_elder_cannot_undo_a_demotion_once_the_node_has_gone_and_joined_again() {
     let (mut world, refuser) = demoted();
     remove(&mut world, &[refuser]);
     world.reform(refuser);

@@ -186,7 +186,7 @@ fn a_re_founded_section_of_former_copies_goes_on_although_one_of_them_dies() {
 /// Nothing shows the three that their consents are their own, and the fourth will never answer.
 #[test]
 #[should_panic(expected = "the former copies wait for ever")]
-fn so_it_does_if_they_have_restarted_since_their_consents() {
+fn a_re_founded_section_goes_on_after_a_death_if_its_elders_have_restarted_since_consenting() {
     refound_without_one_former_copy(true);
 }
 

@@ -151,7 +151,7 @@ fn one_elder_cannot_stop_a_section_on_slow_links_with_a_large_entry() {
 
 /// At 2 Mbit/s that takes longer than a short note may.
 #[test]
-fn nor_on_links_that_take_over_five_seconds_to_carry_it() {
+fn a_large_entry_stops_no_section_whose_links_take_over_five_seconds_to_carry_it() {
     lock_on_a_large_entry(250_000);
 }
 

@@ -234,7 +234,7 @@ fn an_elder_with_a_hundredth_of_a_core_is_not_removed() {
 /// Open: journal/bugs/leavers-overload-a-starved-elder.md.
 #[test]
 #[should_panic(expected = "a starved node is removed")]
-fn nor_is_it_while_most_of_its_section_leaves() {
+fn a_starved_elder_is_not_removed_while_most_of_its_section_leaves() {
     starve_an_elder_beside(32);
 }
 

@@ -317,7 +317,7 @@ fn a_keeper_that_has_heard_from_no_node_for_20_s_serves_no_reader() {
 
 /// Readers' saved maps still list it.
 #[test]
-fn nor_does_a_node_that_has_heard_of_its_removal_and_then_nothing() {
+fn a_node_that_has_heard_of_its_removal_and_then_nothing_serves_no_reader() {
     let mut world = one_section(54, 4, 12);
     let (client, node) = (world.add_client(), adults(&world)[0]);
     let chunks = world.save(client, 10);

@@ -117,6 +117,6 @@ fn one_liar_cannot_add_up_a_cut_and_another_that_follows_at_once() {
 }
 
 #[test]
-fn nor_can_it_if_the_first_accusers_restart() {
+fn one_liar_cannot_add_up_two_cuts_if_the_first_accusers_restart() {
     two_cuts_do_not_add_up(World::restart);
 }

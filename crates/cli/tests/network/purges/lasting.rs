@@ -24,7 +24,7 @@ fn a_lost_versions_record_stays_given_up() -> Result<()> {
 }
 
 #[test]
-fn so_does_that_of_the_newest_version() -> Result<()> {
+fn the_newest_versions_lost_record_stays_given_up() -> Result<()> {
     give_up_version(2)
 }
 

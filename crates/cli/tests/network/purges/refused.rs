@@ -63,7 +63,7 @@ fn adding_a_batch_again_mends_the_earlier_version_that_had_it_alone() -> Result<
 }
 
 #[test]
-fn so_it_does_if_it_publishes_and_if_that_version_had_only_a_folder_of_the_batch() -> Result<()> {
+fn adding_a_batch_again_with_news_mends_a_version_that_had_only_a_folder_of_it() -> Result<()> {
     let archive = Archive::new(&["letters"])?;
     archive.scan("one/sub/index", 100)?;
     for (batch, file) in [("zero", "zero"), ("one", "sub/one"), ("two", "sub/two")] {

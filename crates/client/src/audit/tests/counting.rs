@@ -156,7 +156,7 @@ async fn a_holder_that_leaves_during_a_count_makes_no_chunk_short() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_does_a_split() {
+async fn a_split_during_a_count_makes_no_chunk_short() {
     let (mut story, root) = Story::begin();
     let halves = story.split(&root);
     let mut archive = Archive::new(story, halves, 200);
@@ -168,7 +168,7 @@ async fn nor_does_a_split() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_does_a_withdrawal() {
+async fn a_withdrawal_during_a_count_makes_no_chunk_short() {
     let (story, root) = Story::begin();
     let mut archive = Archive::new(story, vec![root], 200);
     archive.withdraw(&Vec::from_iter(archive.chunks.keys().step_by(10).copied()));
@@ -314,7 +314,7 @@ async fn a_short_chunk_that_vanishes_before_it_is_counted_again_is_not_taken_for
 
 /// They are more than a report names.
 #[tokio::test(start_paused = true)]
-async fn nor_are_those_that_vanish_before_the_round_is_resumed() {
+async fn short_chunks_that_vanish_before_the_round_is_resumed_are_not_taken_for_repaired() {
     let (story, heads) = Story::eventful();
     let (mut archive, noted) = (Archive::new(story, heads, 1200), Mutex::new(Vec::new()));
     for chunk in archive.chunks.keys() {

@@ -101,7 +101,7 @@ async fn a_chunk_that_one_member_has_made_up_is_not_short() {
 }
 
 #[tokio::test]
-async fn nor_is_one_that_it_says_it_has_lost_even_if_it_lists_it_too() {
+async fn a_made_up_chunk_that_one_member_calls_lost_is_not_short_even_if_it_lists_it_too() {
     let lie = |request| match request {
         custody::Request::List { .. } | custody::Request::Lost { .. } => {
             custody::Response::List { chunks: vec![(Address([0xab; 32]), LEN)], more: false }
@@ -153,7 +153,7 @@ async fn a_member_whose_list_never_ends_does_not_hold_up_the_audit_of_one_chunk(
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_does_one_whose_list_goes_on_and_on_or_has_a_great_many_made_up_chunks() {
+async fn a_member_with_an_endless_list_or_many_made_up_chunks_holds_up_no_audit() {
     for (pages, named) in [(u64::MAX, true), (u64::MAX, false), (5, false)] {
         let asked = std::cell::Cell::new(0_u64);
         let lie = |request| match request {
@@ -203,7 +203,7 @@ impl Nodes for WithEndlessLists {
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_do_several_whose_lists_go_on_and_on() {
+async fn several_members_with_endless_lists_hold_up_no_audit() {
     let ((story, root), chunk) = (Story::begin(), Address::of_chunk(&BYTES));
     let liars = root.closest(&chunk, usize::MAX)[20..26].iter().map(|(_, key)| *key).collect();
     let (nodes, began) = (WithEndlessLists { liars, stamp: stamp(&story, chunk) }, Instant::now());

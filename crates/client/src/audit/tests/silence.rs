@@ -315,7 +315,7 @@ impl Nodes for WithDrips<'_> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_do_several_that_answer_before_any_other_is_asked() {
+async fn several_members_that_give_entries_one_at_a_time_hold_up_no_audit() {
     let (mut story, root) = Story::begin();
     let heads = [story.idle(&root, 900)];
     let (nodes, began) = (WithDrips(&story, heads[0].generation - u64::from(KEEP)), Instant::now());

@@ -63,7 +63,7 @@ fn a_section_that_was_off_or_frozen_serves_nothing_that_was_withdrawn_meanwhile(
 
 /// Without a quorum no entry tells them that they are behind.
 #[test]
-fn nor_do_members_that_return_together_and_meet_each_other_first() {
+fn members_that_return_together_and_meet_each_other_first_serve_nothing_withdrawn_meanwhile() {
     let mut world = one_section(61, 4, 10);
     let client = world.add_client();
     let chunk = world.save(client, 1)[0];
@@ -79,7 +79,7 @@ fn nor_do_members_that_return_together_and_meet_each_other_first() {
 
 /// Its clock has stood still, so it has noticed no silence.
 #[test]
-fn nor_does_a_node_whose_machine_was_suspended() {
+fn a_node_whose_machine_was_suspended_serves_nothing_that_was_withdrawn_meanwhile() {
     let mut world = one_section(62, 4, 10);
     let client = world.add_client();
     let chunk = world.save(client, 1)[0];

@@ -32,7 +32,7 @@ fn a_height_without_a_quorum_costs_only_the_square_of_the_elders() {
 }
 
 #[test]
-fn so_do_rounds_that_fail() {
+fn rounds_that_fail_cost_only_the_square_of_the_elders() {
     let is_proposal = |body: &NoteBody| matches!(body, NoteBody::Consensus(Message::Proposal(_)));
     let [few, many] = [7, 19].map(|seats| cost(seats, seats.into(), is_proposal));
     assert!(many < few * 5 / 4, "each pair costs {few} bytes among 7, and {many} among 19");
