@@ -31,6 +31,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [test-time.md](test-time.md) | Building less, running tests side by side, and which are left to `.ci/run`. |
 | [release-review.md](release-review.md) | An attack on the last changes before 0.3.0. |
 | [hostile-input.md](hostile-input.md) | Fuzzing, floods, and what a stranger may cost. |
+| [baseline-0.5.0.md](baseline-0.5.0.md) | Benchmarks of crawls, capacity, first views, joins and deaths, and 0.5.0 in each. |
 | [load.md](load.md) | A load generator that hides nothing. |
 | [fleets.md](fleets.md) | Running thousands of real processes without a conductor. |
 | [full-size.md](full-size.md) | The runs of 25,000 nodes, real and simulated, and a million on paper. |
