@@ -1,6 +1,6 @@
 //! What a takedown covers.
 //!
-//! A [`TakedownLine`] names a file or a folder. It covers the paths that lead through it ([`Paths`]), and the
+//! A [`TakedownLine`] names a file or a folder. It covers the paths that lead through it (`Paths`), and the
 //! chunks under it, less those that a collection reaches by a path that no line covers
 //! ([`compute`]). Those are *spared*. So taking down one BagIt bag leaves `bagit.txt` in all the
 //! others, and taking down a stranger's folder that lists the collection leaves the collection.
