@@ -950,11 +950,12 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `rebuild-takes-a-grants-name.py`, `rebuild-keeps-the-adopters-grant.py` | Now `a_rebuild_keeps_only_the_grants_that_staff_name_or_show_and_each_with_its_name` and `a_rebuilt_folder_ends_the_adopters_grant_and_withdraws_an_adopted_file`. `the_root_key_and_a_ticket_make_a_lost_folder_again` now shows the grant that it goes on to use. | not yet |
 | `a_thief_of_the_gathering_machine_cannot_have_its_own_key_signed`, `so_has_a_backup_that_follows_symbolic_links` (expected failures), `a_backup_of_the_stewards_folder_has_at_most_one_of_the_keys_for_checkpoints` | Now `a_thief_of_the_gathering_machine_gets_no_new_key_and_cannot_have_its_own_signed` and `the_stewards_machine_never_has_a_key_for_checkpoints`, which pass, and allow no key where one was allowed. | not yet |
 | `a_replaced_services_key_comes_with_its_first_checkpoint` | Its option is gone, as it needed both secret keys on one machine. `new_readers_start_from_a_checkpoint_again_once_both_new_keys_have_signed` tests the way that is left. The other tests of keys and of `sign` only give the new options. | not yet |
-| The gateway's `tests/deny.rs`, `likeness.rs` and `verdicts.rs`, and S3's tests of deny lines | Those about reading text, following lines, likeness and waiting for a search are deleted with that code. Those about what is refused and spared deny through the resolver, and demand 451 or 200 at once where they allowed 503. The expected failures of denied links, strangers' lines, unread lines, denied pages, remarks, late guesses and comments have passing successors there, in `deny_file.rs` and in `an_old_list_stops_a_gateway…`. Tests of new bytes at a denied path now expect them served, as that promise has changed. | not yet |
-| `nothing_denied_is_served_and_nothing_spared_refused…`, `a_restarted_gateway_refuses…` | The same readers and faults, with the list changed by the commands, and cut short once. The second now has a gateway that never saw the folder. | not yet |
-| `deny_line_under_withdrawal`, and the like phase of the outside scenario `denied` | **Laxer:** `deny add` of a withdrawn folder fails, and must be repeated after the undo. The gateway no longer follows anything by itself. The successor demands the failure, 451 on the folder's paths throughout, and 451 for the file's link after the repeat. | not yet |
-| The outside scenarios `browsing`, `searched`, `denied` and the mishap of a denied path | They write the list with `deny add`, and are judged as before. The mishap denies each new file after its version. | not yet |
-| `a_small_upload_is_answered_within_a_minute…` | No longer expected to fail, and it also demands 503. | not yet |
+| The gateway's `tests/deny.rs`, `likeness.rs` and `verdicts.rs`, and S3's tests of deny lines | Those about reading text, following lines, likeness and waiting for a search are deleted with that code. Those about what is refused and spared deny through the resolver, and demand 451 or 200 at once where they allowed 503. The expected failures of denied links, strangers' lines, unread lines, denied pages, remarks, late guesses and comments have passing successors there, in `deny_file.rs` and in `an_old_list_stops_a_gateway…`. Tests of new bytes at a denied path now expect them served, as that promise has changed. | An independent test compared the old tests' names with the new tests: as strict, but for the promise that has changed. |
+| `nothing_denied_is_served_and_nothing_spared_refused…`, `a_restarted_gateway_refuses…` | The same readers and faults, with the list changed by the commands, and cut short once. The second now has a gateway that never saw the folder. | An independent test read the new ones: they allow no wrong status, and are as strict. |
+| `deny_line_under_withdrawal`, and the like phase of the outside scenario `denied` | **Laxer:** `deny add` of a withdrawn folder fails, and must be repeated after the undo. The gateway no longer follows anything by itself. The successor demands the failure, 451 on the folder's paths throughout, and 451 for the file's link after the repeat. | It was laxer, and hid a leak. An independent test mended that: both deny during the withdrawal again, and demand 451 for the file's link straight after the undo. The scenario needs `--steward` for that, as the withdrawal spares its file: without, it failed at seed 61. |
+| The outside scenarios `browsing`, `searched`, `denied` and the mishap of a denied path | They write the list with `deny add`, and are judged as before. The mishap denies each new file after its version. | As strict, by an independent test, but for new bytes at a denied path, where the promise has changed. |
+| `a_small_upload_is_answered_within_a_minute…` | No longer expected to fail, and it also demands 503. | Stricter, by an independent test. |
+| `a_read_has_20_s_for_its_first_4_mib…`, new in this round | It demanded that a slow download be cut, which lost downloads that 0.5.0 finished. `a_download_outlasts_a_slow_network_or_reader…` demands that a stalled one is cut and a slow one is not, for S3's bodies too. | not yet |
 | `a_leaver_needs_four_proofs_…`, `a_read_hedges_past_hung_holders_…`, `assert_leaves_beside`, `restart_starved` | Their set-ups relied on [the luck of a seed](protocol-6.md#what-the-step-showed-of-the-simulator), and now make their case. The limits are the same. | not yet |
 | `the_order_at_a_source_…`, and its twin on faster links, renamed | 15 s where the busiest link needed 11 is now 15/11 of what that link needs, in three layouts. | not yet |
 | `fifty_newcomers_are_adults_…` | The limit of 3/2 is now for the mean of three layouts, and each must be under 2. **Laxer for one layout.** | not yet |

@@ -28,8 +28,11 @@ Each fix had added a guess: the parts of a line, where a folder had been, and wh
 
 ## What it costs
 
-New bytes at a denied path are served. A folder that is denied while it is withdrawn has its files served by their own links after an undo, until the command is repeated; the command fails and says so.
-The old gateway closed all other records in that case, which was the bug "unread lines".
+New bytes at a denied path are served.
+
+A withdrawn folder cannot be read. At first only its own link was denied, so an undo laid its files open, which 0.5.0 did not. Now such a denial takes all withdrawn chunks until it is repeated, and a folder's link is judged by its top page also if a path follows.
+That closes other undone records' own links meanwhile, where 0.5.0 closed everything outside the collection. It was wrongly taken for the whole mend: the outside scenario `denied` then got a file that the withdrawal had spared, as it was also saved by itself.
+Only the withdrawn page tells of such a file, so `--steward` reads that with the steward's key. A gateway's operator need not have the key, and so both ways stay.
 
 ## Figures
 

@@ -18,3 +18,6 @@
 A version that no node abroad has cannot be read while home is dark, so the only other choices are to refuse the edit, or to serve the version before. The second is a wrong answer, as above.
 The first would let a page's few keepers abroad stop every edit of a name, by ignoring stores or by being out of the publisher's reach.
 `no_version_is_published_whose_record_no_keeper_abroad_has_taken` is expected to fail.
+
+**An independent test's verdict: the argument holds,** so this is now a limit. Any wait that ends leaves the case, and one that does not is the veto. On 12 real nodes, the node abroad had the top page and all 20 changed folders' pages
+when `put --no-wait` returned: into a folder and into the whole name, with and without `--add`. By reading, a publisher's own slow uplink can use up the 5 s too. It gets the same warning.

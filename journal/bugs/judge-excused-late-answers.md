@@ -1,6 +1,6 @@
 # The outside judge excused late answers, and never read S3's versions
 
-**Late answers are closed in 0.6.0:** see the end. An independent check of records found what a stricter checker caught and this judge passed. Each gap now has a rule, and a falsified record in `doctor.py`.
+**Late uploads are closed in 0.6.0, and late reads narrowed:** see the end. An independent check of records found what a stricter checker caught and this judge passed. Each gap now has a rule, and a falsified record in `doctor.py`.
 
 | it allowed | it now demands |
 |---|---|
@@ -29,6 +29,9 @@ One way to a late upload is built directly: the file and then its bookmark each 
 (`a_small_upload_is_answered_within_a_minute_although_each_write_takes_35_s`). We do not know that the storm's uploads took that way.
 
 **Fix.** Each request has one deadline, where each of its steps had its own. An upload has a minute from its last byte, and then gets 503. A read's 20 s covered only its headers, and a later chunk got 30 s more, which fits the late reads.
-They now cover its first 4 MiB, less the time that the reader itself takes, in S3 too (`a_read_has_20_s_for_its_first_4_mib…`).
+A download now also ends once the network has given nothing for 20 s within its first 4 MiB, in S3 too (`a_download_outlasts_a_slow_network_or_reader…`).
+
+**What failed.** The first fix gave the first 4 MiB 20 s in all. An independent test put five readers of 6 MiB on one link of 12 Mbit/s, twice with each program. Of the 8 downloads that began, 0.5.0 finished 8, that fix 6, and the present rule 8.
+A browser does not ask again, and the link would be no faster. So a read that keeps moving may take over 20 s, which is now a stated limit. The judge is unchanged, and still reports such a read.
 
 **Cost.** What would have succeeded late now fails in time, and must be repeated. The chunks that were saved or fetched meanwhile are kept, so the repeat is quicker. A machine that is too starved to run its timers is still late.

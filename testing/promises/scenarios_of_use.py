@@ -278,8 +278,8 @@ def denied(net):
     open(deny_list, 'w').close()
     gateway = net.add_gateway(64, 'main', '--deny-list', deny_list)
 
-    def deny(line, *files):
-        net.note('deny', by=gateway.name, a=net.deny(deny_list, line), files=files)
+    def deny(line, *files, flags=()):
+        net.note('deny', by=gateway.name, a=net.deny(deny_list, line, *flags), files=files)
 
     def boxed():
         """A folder, and its letter's own link. The gateway has served both."""
@@ -328,13 +328,14 @@ def denied(net):
                          deny(folder['link'], *folder['files'].values()), time.sleep(2.1)))
         at_once(lambda: ask(letter), lambda: (time.sleep(8), net.heal(cut)))
 
-        net.phase('a folder is withdrawn, and denied once that is undone')
+        net.phase('a folder is denied while it is withdrawn, and the withdrawal is undone')
         folder, letter = boxed()
         files = list(folder['files'].values())
         number = surely(lambda: net.steward('withdraw', 'withdraw', folder['link'], files=files))['number']
         time.sleep(6)
+        deny(folder['link'], *files, flags=('--steward', 'steward'))
+        time.sleep(3)
         surely(lambda: net.steward('undo', 'withdraw', '--undo', number, files=files))
-        deny(folder['link'], *files)
         for _ in range(5):
             time.sleep(2)
             ask(letter, folder)

@@ -61,9 +61,16 @@ impl Import {
             None => Vec::new(),
         };
         let work = async |client: &Client| {
-            let resolver = Resolver::new(&client.reader(), client.likely_takedowns().await?);
+            let resolver = search.resolver(client).await?;
             let mut findings = find(client, &resolver, records).await?;
             let places = add_kept(&resolver, &mut findings, &kept).await;
+            // The old gateway has told an earlier state of the collection from a stranger's copy.
+            for (line, at) in kept.iter().zip(&places).filter(|_| !search.spare_collection) {
+                let Finding { record, never_spared, .. } = &mut findings[*at];
+                if matches!(record.root, Root::Link(_)) {
+                    never_spared.extend(&line.chunks);
+                }
+            }
             search.finish(client, &resolver, &mut findings, &list).await?;
             for (line, at) in kept.iter().zip(places) {
                 let denial = &mut findings[at].denial;
@@ -71,7 +78,7 @@ impl Import {
             }
             Ok(findings)
         };
-        let mut findings = search.access.run(work).await?;
+        let mut findings = search.access()?.run(work).await?;
         let unfinished = findings.iter().filter(|it| !it.problems.is_empty());
         doubts.extend(unfinished.map(|it| format!("{}: {}", it.record, some(&it.problems, "; "))));
         doubts.iter().for_each(|doubt| note(format_args!("warning: {doubt}")));

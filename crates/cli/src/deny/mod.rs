@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 
 use crate::access::Access;
 use crate::console::{Console, count, program, quoted};
+use crate::steward::Steward;
 
 /// Of a list of paths or problems, in text. JSON has them all.
 const MOST_SHOWN: usize = 5;
@@ -80,6 +81,9 @@ struct Search {
     /// A folder that is given by a link is a stranger's copy, so what a collection has of it is to be served
     #[arg(long, conflicts_with = "everywhere")]
     spare_collection: bool,
+    /// The steward's folder, whose key can read the folders that are withdrawn
+    #[arg(long, value_name = "DIR")]
+    steward: Option<PathBuf>,
 }
 
 impl Command {
@@ -111,7 +115,7 @@ impl Add {
             Denials::change(file, |list| enter(list, findings)).map_err(explain)
         };
         let work = async |client: &Client| {
-            let resolver = Resolver::new(&client.reader(), client.likely_takedowns().await?);
+            let resolver = search.resolver(client).await?;
             let mut findings = find(client, &resolver, self.records.clone()).await?;
             findings.iter_mut().for_each(|it| it.denial.note.clone_from(&self.note));
             // The search of a large archive takes long, and the record itself must not wait for it.
@@ -120,7 +124,7 @@ impl Add {
             write(&mut findings)?;
             Ok(findings)
         };
-        let findings = search.access.run(work).await?;
+        let findings = search.access()?.run(work).await?;
         report(&findings, console)?;
         let problems = Vec::from_iter(findings.iter().flat_map(problems));
         ensure!(problems.is_empty(), "{}", some(&problems, "; "));
@@ -152,6 +156,19 @@ async fn find(
 }
 
 impl Search {
+    fn access(&self) -> Result<Access> {
+        let Some(dir) = &self.steward else { return Ok(self.access.clone()) };
+        let steward = Steward::open(dir)?;
+        steward.ensure_own(&self.access.ticket()?)?;
+        steward.ensure_current()?;
+        Ok(self.access.clone().with_key(steward.key.secret.clone()))
+    }
+
+    async fn resolver(&self, client: &Client) -> Result<Resolver> {
+        let new = if self.steward.is_some() { Resolver::for_steward } else { Resolver::new };
+        Ok(new(&client.reader(), client.likely_takedowns().await?))
+    }
+
     async fn finish(
         &self,
         client: &Client,

@@ -162,7 +162,7 @@ fn every_page_of_a_wide_edit_goes_abroad_and_a_dead_keeper_costs_only_a_warning(
     Ok(())
 }
 
-/// Open: journal/bugs/blackout-after-a-version-hides-the-whole-name.md. Every path of the name needs that record.
+/// A limit: journal/bugs/blackout-after-a-version-hides-the-whole-name.md. Every path of the name needs that record.
 #[test]
 #[should_panic(expected = "a blackout would hide the whole name")]
 fn no_version_is_published_whose_record_no_keeper_abroad_has_taken() {

@@ -5,7 +5,7 @@ use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result};
-use sectionstore_lab::wait_until;
+use sectionstore_lab::{wait_for, wait_until};
 use serde_json::json;
 
 use crate::shell::Shell;
@@ -112,12 +112,14 @@ fn a_gateway_refuses_a_denied_folders_files_although_nobody_can_read_the_folder(
 }
 
 #[test]
-fn denying_a_withdrawn_folder_fails_and_is_finished_after_the_undo() -> Result<()> {
+fn denying_a_withdrawn_folder_holds_after_the_undo_and_can_then_be_finished() -> Result<()> {
     let network = start("--nodes 5 --elders 1 --gateways 0");
     let shell = Shell::of(&network);
     shell
         .script("mkdir -p box/private; echo private > box/private/letter; echo public > box/map")?;
+    shell.write("other", "withdrawn too");
     let (root, map) = (shell.run("put box")?, shell.run("put box/map")?);
+    let other = shell.run("put other")?;
     // Saved by itself too, it would be a record that a withdrawal of its folder spares.
     let letter = shell.json(&format!("ls {root}/private"))?["entries"][0]["link"].clone();
     let letter = letter.as_str().context("no link")?.to_owned();
@@ -129,19 +131,47 @@ fn denying_a_withdrawn_folder_fails_and_is_finished_after_the_undo() -> Result<(
     let withdraw =
         |what: &str| shell.run(&format!("steward withdraw {what} --yes --dir {}", dir.display()));
     let deny = || shell.json(&format!("deny add {root}/private --deny-list denied"));
+    withdraw(&other)?;
     withdraw(&format!("{root}/private"))?;
     wait_until("the withdrawal", || {
-        Ok(shell.run(&format!("deny add {root}/private --deny-list trial")).is_err())
+        let trial = format!("rm -f trial; sectionstore deny add {root}/private --deny-list trial");
+        Ok(shell.script(&trial).is_err_and(|it| it.to_string().contains("while it is withdrawn")))
     })?;
-    assert!(deny().unwrap_err().to_string().contains("cannot be read"));
-    gateway.says("the deny list now has 1 links")?;
+    assert!(deny().unwrap_err().to_string().contains("all that is withdrawn now"));
+    gateway.says("the deny list now has 1 links and 3 chunks")?;
     wait_until("other records", || Ok(status(&map)? == "200"))?;
 
+    withdraw("--undo 2")?;
     withdraw("--undo 1")?;
-    wait_until("the undoing", || Ok(status(&letter)? == "200"))?;
-    assert_eq!(status(&format!("{root}/private/letter"))?, "451");
+    // Only the chunks of a file that is asked for by its own link are denied.
+    shell.script("mkdir later; cp other later")?;
+    let later = wait_for("the undoing", || shell.run("put later"))?;
+    wait_until("the gateway", || Ok(status(&format!("{later}/other"))? == "200"))?;
+    for way in [&letter, &format!("{root}/private/letter"), &other] {
+        assert_eq!(status(way)?, "451", "{way}");
+    }
     wait_until("the whole denial", || Ok(deny().is_ok_and(|it| it["denials"][0]["number"] == 1)))?;
-    wait_until("the refusal", || Ok(status(&letter)? == "451"))
+    wait_until("the other record", || Ok(status(&other)? == "200"))?;
+    assert_eq!(status(&letter)?, "451");
+    Ok(())
+}
+
+#[test]
+fn the_stewards_key_denies_a_withdrawn_folder_whole_with_the_file_that_was_spared() -> Result<()> {
+    let network = start("--nodes 5 --elders 1 --gateways 0");
+    let (shell, dir) = (Shell::of(&network), network.dir().join("steward"));
+    shell.script("mkdir -p box/in; echo private > box/in/letter; echo 1884 > box/scan")?;
+    let (folder, letter) = (shell.run("put box")?, shell.run("put box/in/letter")?);
+    shell.run(&format!("deny add {folder} --deny-list before"))?;
+    shell.run(&format!("steward withdraw {folder} --yes --dir {}", dir.display()))?;
+    wait_until("the withdrawal", || {
+        let trial = format!("rm -f trial; sectionstore deny add {folder} --deny-list trial");
+        Ok(shell.script(&trial).is_err_and(|it| it.to_string().contains("--steward")))
+    })?;
+    shell.run(&format!("deny add {folder} --deny-list after --steward {}", dir.display()))?;
+    let list = fs::read_to_string(shell.path("after"))?;
+    assert!(list.contains(&letter) && list == fs::read_to_string(shell.path("before"))?, "{list}");
+    Ok(())
 }
 
 #[test]

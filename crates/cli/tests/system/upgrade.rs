@@ -293,3 +293,56 @@ fn a_re_founding_seats_only_upgraded_nodes_and_starts_under_the_new_rules() -> R
     ensure!(put["version"] == STRIDE + 1, "{put}");
     read(&shell, &archive.url).map(drop)
 }
+
+#[test]
+fn a_converted_deny_list_refuses_all_that_the_last_releases_gateway_did() -> Result<()> {
+    let shell = shell_with_old_program()?;
+    let mut archive = Archive::found(&shell)?;
+    archive.stop("gateway", Signal::TERM)?;
+    let run = |lines: &str| {
+        shell
+            .script(&format!("export SECTIONSTORE_TICKET=ticket SECTIONSTORE_GRANT=grant\n{lines}"))
+    };
+    let folders = ["open", "changed", "dropped", "remark", "withdrawn"];
+    for it in folders {
+        run(&format!("mkdir -p t/{it}/in; echo {it} > t/{it}/in/x"))?;
+    }
+    run("./old put t --into archive/t; ./old put t/changed > changed
+         (cat changed; echo archive/t/withdrawn; echo archive/t/dropped) > denied")?;
+    let inner = shell.json("ls archive/t/withdrawn --ticket ticket")?["entries"][0]["link"].clone();
+    let inner = format!("a/{}/x", inner.as_str().context("no link")?);
+    let ways = folders.map(|it| format!("c/archive/t/{it}/in/x")).into_iter().chain([inner]);
+    let ask = |way| format!("curl -sLo /dev/null -w '%{{http_code}} ' {}/{way}\n", archive.url);
+    let ask = String::from_iter(ways.map(ask));
+    let await_statuses = |due: &str| {
+        wait_for(due, || {
+            let got = run(&ask)?;
+            ensure!(got.trim() == due, "{got}");
+            Ok(())
+        })
+    };
+    let flags = " --deny-list denied --collection archive";
+    archive.lines.entry("gateway".into()).and_modify(|line| line.push_str(flags));
+    archive.start(&shell, OLD, "gateway");
+    await_statuses("200 451 451 200 451 451")?;
+    run("./old put file --into archive/t/changed/new
+         ./old steward withdraw archive/t/withdrawn --yes
+         (head -n 2 denied; echo 'archive/t/remark # by mail') > draft; mv draft denied")?;
+    await_statuses("200 451 451 451 451 451")?;
+    let has_kept = "grep -qa t/remark gateway-map/*.denied";
+    wait_for("the old gateway's notes", || run(has_kept))?;
+    archive.stop("gateway", Signal::TERM)?;
+
+    let refusal = shell.run(&archive.lines["gateway"]).unwrap_err().to_string();
+    let import = refusal.split_once("convert them with: ").context("no command")?.1.trim();
+    ensure!(run(import).unwrap_err().to_string().contains("nothing is written"));
+    run(&format!("{import} --anyway; ./old steward withdraw --undo 2 --yes"))?;
+    archive.start(&shell, NEW, "gateway");
+    await_statuses("200 451 451 451 451 451")?;
+    // They are the list's doing alone.
+    run("sectionstore deny list --deny-list denied | cut -d ' ' -f 2 > numbers; cp denied whole
+         sectionstore deny remove $(< numbers) --deny-list denied")?;
+    await_statuses("200 200 200 200 200 200")?;
+    run("mv whole denied")?;
+    await_statuses("200 451 451 451 451 451")
+}

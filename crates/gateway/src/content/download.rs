@@ -22,7 +22,7 @@ use futures_util::future::{BoxFuture, MaybeDone, maybe_done};
 use sectionstore_client::{Error, FileLink, Link, Span};
 use sectionstore_protocol::Address;
 use sectionstore_protocol::io::Source;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::timeout;
 
 use super::body::{PIECE_BYTES, Pieces};
 use crate::backlog::{OWNER, Stage};
@@ -69,8 +69,8 @@ pub(crate) struct Download {
     window_bytes: u64,
     /// For how long the reader has kept us waiting, in all.
     waited: Duration,
-    /// When the first [`WINDOW_BYTES`] are due, if the reader keeps us waiting for none of them.
-    due: Option<Instant>,
+    /// How long the network may give nothing, within the first [`WINDOW_BYTES`].
+    patience: Option<Duration>,
 }
 
 struct RangeFetch {
@@ -100,7 +100,7 @@ impl Download {
             last: None,
             fetches: VecDeque::new(),
             waited: Duration::ZERO,
-            due: None,
+            patience: None,
             admitted,
             budget,
             source,
@@ -109,9 +109,10 @@ impl Download {
         }
     }
 
-    /// Makes it fail unless the network gives all of a typical record by then. A reader can ask again, or elsewhere.
-    pub fn due(self, due: Instant) -> Self {
-        Self { due: Some(due), ..self }
+    /// Makes it fail if the network stalls for so long near its start, where a reader loses little by asking again.
+    /// A network that is only slow must not end it, as the next try would be no faster.
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self { patience: Some(patience), ..self }
     }
 
     /// For a piece that has waited since it was taken.
@@ -240,10 +241,11 @@ fn cost(range: &Range<u64>) -> u64 {
 
 impl Pieces for Download {
     async fn next(&mut self) -> Result<Option<Bytes>, Error> {
-        let Some(due) = self.due.filter(|_| self.at - self.range.start < WINDOW_BYTES) else {
+        let Some(patience) = self.patience.filter(|_| self.at - self.range.start < WINDOW_BYTES)
+        else {
             return self.next_piece().await;
         };
-        timeout_at(due + self.waited, self.next_piece()).await.unwrap_or_else(|_| {
+        timeout(patience, self.next_piece()).await.unwrap_or_else(|_| {
             let awaited = self.fetches.front().map(|fetch| fetch.span.address);
             let top = Link::File(self.file.clone()).top().first().copied();
             Err(awaited.or(top).map_or(Error::Closed, Error::Unavailable))

@@ -383,7 +383,7 @@ impl Content {
     ) -> Result<(Option<String>, Bytes, Download), Error> {
         let download = |range| {
             Download::new(admitted.clone(), self.shared.budget.clone(), source, file.clone(), range)
-                .due(began + HEADERS_WITHIN)
+                .with_patience(HEADERS_WITHIN)
         };
         let begin = async |range| {
             let mut download = download(range);

@@ -5,7 +5,6 @@ use std::ops::Range;
 use axum::body::Body;
 use sectionstore_client::FileLink;
 use sectionstore_protocol::io::Source;
-use tokio::time::Instant;
 
 use super::body::{Pieces, paced};
 use super::download::Download;
@@ -13,18 +12,18 @@ use crate::deny::Admitted;
 use crate::problem::Problem;
 use crate::shared::Shared;
 
-/// It fetches the first bytes of `range`, so that most failures come before the headers. Its start is `due` then.
+/// It fetches the first bytes of `range`, so that most failures come before the headers.
 pub(crate) async fn stream(
     shared: &Shared,
     admitted: &Admitted,
     source: Source,
     file: &FileLink,
-    (range, due): (Range<u64>, Instant),
+    range: Range<u64>,
 ) -> Result<Body, Problem> {
     let lease = shared.budget.lease(0).await?;
     let mut download =
         Download::new(admitted.clone(), shared.budget.clone(), source, file.clone(), range)
-            .due(due);
+            .with_patience(super::HEADERS_WITHIN);
     let first = download.next().await?.unwrap_or_default();
     Ok(super::counted(&shared.metrics, paced(first, download, lease)))
 }

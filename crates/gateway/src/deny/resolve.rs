@@ -8,7 +8,8 @@
 //! the others back. A link has no such path, and only a person can tell whether its folder is a stranger's copy or an
 //! earlier state of the collection's own. So that is asked.
 //!
-//! What cannot be read spares nothing, and makes the denial incomplete.
+//! What cannot be read spares nothing, and makes the denial incomplete. Only the steward can read a withdrawn page. What
+//! lies under it is withdrawn too, or was spared. So anyone else's denial takes all withdrawn chunks, and holds after an undo.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
@@ -25,6 +26,8 @@ use super::unless_withdrawn;
 const VERSIONS_AT_ONCE: usize = 32;
 /// The links and chunks of one denial. So many nearly fill a list's file.
 const MOST_ITEMS: usize = 2_000_000;
+const ALL_WITHDRAWN: &str = "all that is withdrawn now stays refused by its own link, until you repeat \
+                             this with --steward or after an undo";
 
 /// A record on its way to a denial.
 pub struct Finding {
@@ -40,6 +43,10 @@ pub struct Finding {
     pub places: Vec<String>,
     /// Whether it is a link's folder which no collection has, although one has some of its files. Those are spared.
     pub is_in_doubt: bool,
+    /// Chunks that an earlier release has denied for it. A link that names only such chunks is not spared either.
+    pub never_spared: HashSet<Address>,
+    /// Whether a page within its targets is withdrawn.
+    has_withdrawn_page: bool,
     /// What its path leads to in the newest version.
     later_states: Vec<(String, Link)>,
 }
@@ -65,6 +72,13 @@ impl Resolver {
         Self { reader: unless_withdrawn(reader, takedowns.clone()), takedowns }
     }
 
+    /// The same for a `reader` with the steward's key, to which nodes give what is withdrawn.
+    pub fn for_steward(reader: &Reader, takedowns: Takedowns) -> Self {
+        let own = takedowns.clone();
+        let check = move |it| if own.is_purged(&it) { Err(Error::TakenDown(it)) } else { Ok(()) };
+        Self { reader: reader.clone().with_filter(check), takedowns }
+    }
+
     /// Finds the targets of `record`, which takes only a few reads. If it has a name, that is at `head`.
     pub async fn find(&self, record: Reference, head: Option<Head>) -> Finding {
         let mut finding = Finding {
@@ -74,6 +88,8 @@ impl Resolver {
             spared: Vec::new(),
             places: Vec::new(),
             is_in_doubt: false,
+            never_spared: HashSet::new(),
+            has_withdrawn_page: false,
             later_states: Vec::new(),
         };
         if let Err(cause) = self.find_targets(&mut finding, head).await {
@@ -182,7 +198,14 @@ impl Resolver {
                     own.spare(finding);
                 }
             }
-            finding.denial.is_complete = finding.problems.is_empty();
+            let Finding { denial, problems, has_withdrawn_page, .. } = finding;
+            let has_read_it =
+                |old: &Denial| old.is_complete && old.targets.is_superset(&denial.targets);
+            if *has_withdrawn_page && !list.all().iter().any(has_read_it) {
+                denial.chunks.extend(self.takedowns.all(Takedown::Withdrawn));
+                problems.push(ALL_WITHDRAWN.into());
+            }
+            denial.is_complete = problems.is_empty();
         }
     }
 }
@@ -226,6 +249,10 @@ impl Visitor for Within<'_> {
     }
 
     fn unread(&mut self, path: &str, cause: Error) {
+        if let Error::TakenDown(page) | Error::Unavailable(page) = &cause {
+            self.finding.has_withdrawn_page |=
+                self.resolver.takedowns.of(page) == Some(Takedown::Withdrawn);
+        }
         self.finding.problems.extend(self.resolver.problem(path, &cause));
     }
 }
@@ -257,12 +284,13 @@ impl<'a> Reached<'a> {
     }
 
     fn spare(&self, finding: &mut Finding) {
-        let Finding { denial, spared, places, problems, .. } = finding;
-        let links = denial.links.extract_if(|link| self.links.contains_key(link));
+        let Finding { denial, spared, places, problems, never_spared, .. } = finding;
+        let is_held = |link: &Link| link.top().iter().all(|top| never_spared.contains(top));
+        let links = denial.links.extract_if(|link| self.links.contains_key(link) && !is_held(link));
         let files = links.filter(|link| matches!(link, Link::File(_)));
         spared.extend(files.map(|file| self.links[&file].clone()));
         spared.sort_unstable();
-        denial.chunks.retain(|chunk| !self.chunks.contains(chunk));
+        denial.chunks.retain(|chunk| !self.chunks.contains(chunk) || never_spared.contains(chunk));
         places
             .extend(denial.targets.iter().filter_map(|it| self.places.get(it)).flatten().cloned());
         places.sort_unstable();

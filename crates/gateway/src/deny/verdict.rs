@@ -3,8 +3,9 @@
 //! [`Way::judge`] decides that for each request, each row of a listing, and each piece of a transfer under way.
 //!
 //! - A path is refused if it leads to or through a denied link.
-//! - Denied chunks count only at a bare `/a/LINK`. Anyone can write such a link to a piece of a denied file, while all
-//!   that has a path has been saved by a publisher. So a correction is served although it shares chunks.
+//! - Denied chunks count only for the `LINK` in `/a/LINK`: all of a file's, and a folder's top page. Anyone can write
+//!   such a link to a piece of a denied file, while all that has a path has been saved by a publisher. So a correction
+//!   is served although it shares chunks.
 //! - Withdrawn chunks count everywhere. While the gateway does not know which those are, it waits, and then gives 503.
 
 use std::sync::Arc;
@@ -30,8 +31,8 @@ struct Way {
     list: Arc<DenyList>,
     /// Its root, and what each name of its path leads to, as far as that is known.
     links: Vec<Link>,
-    /// Whether it has neither a name nor a path.
-    is_bare: bool,
+    /// Whether the reader has given its root as a link, and not by a name.
+    is_by_link: bool,
     /// The list's edition that was last found not to have any of `links`.
     cleared: AtomicU64,
 }
@@ -44,16 +45,16 @@ impl Way {
             if self.links.iter().any(|link| denied.listed.links.contains(link)) {
                 return Err(Problem::Denied);
             }
+            // A folder that has been corrected shares its other pages with the denied one.
+            let mut tops = self.links[0].top().iter().filter(|_| self.is_by_link);
+            if let Some(top) = tops.find(|top| denied.listed.has_chunk(top)) {
+                return Err(Error::TakenDown(*top).into());
+            }
             self.cleared.store(denied.edition, Relaxed);
         }
-        // A folder that has been corrected shares its other pages with the denied one.
-        let is_chosen = |chunk: &Address| match &self.links[0] {
-            Link::File(_) => self.is_bare,
-            folder => self.is_bare && folder.top().contains(chunk),
-        };
+        let is_bare_file = self.is_by_link && matches!(self.links[0], Link::File(_));
         let is_gone = |chunk: &&Address| {
-            denied.takedowns.of(chunk).is_some()
-                || is_chosen(chunk) && denied.listed.has_chunk(chunk)
+            denied.takedowns.of(chunk).is_some() || is_bare_file && denied.listed.has_chunk(chunk)
         };
         if let Some(chunk) = chunks.iter().find(is_gone) {
             return Err(Error::TakenDown(*chunk).into());
@@ -122,8 +123,8 @@ impl DenyList {
         let outcome = self.follow(&unless_withdrawn, &place.path, &mut links).await;
         let mut chunks = pages.lock().expect("nothing panics under this lock").clone();
         chunks.extend(outcome.iter().flat_map(Link::top));
-        let is_bare = version.is_none() && names(&place.path).next().is_none();
-        let way = Arc::new(Way { list: self.clone(), links, is_bare, cleared: u64::MAX.into() });
+        let is_by_link = version.is_none();
+        let way = Arc::new(Way { list: self.clone(), links, is_by_link, cleared: u64::MAX.into() });
         way.judge_within(DOUBT.0, &chunks).await?;
         let own = way.clone();
         let reader = reader.clone().with_filter(move |it| for_chunk(own.judge_now(&[it]), it));

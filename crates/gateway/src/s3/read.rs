@@ -79,7 +79,6 @@ impl Store {
         self: &Arc<Self>,
         request: S3Request<GetObjectInput>,
     ) -> S3Result<S3Response<GetObjectOutput>> {
-        let due = tokio::time::Instant::now() + super::api::READ_WITHIN;
         let GetObjectInput { bucket, key, part_number, version_id, .. } = &request.input;
         only_newest(version_id.as_deref())?;
         let Found { admitted, record, range, content_range, headers } =
@@ -87,8 +86,7 @@ impl Store {
         let source = request.extensions.get().copied().unwrap_or(Source::of(None));
         let body = match &admitted.link {
             Link::File(file) => {
-                let body =
-                    content::stream(&self.shared, &admitted, source, file, (range.clone(), due));
+                let body = content::stream(&self.shared, &admitted, source, file, range.clone());
                 body.await.map_err(Refusal::from)?
             }
             Link::Folder(_) => Body::empty(),

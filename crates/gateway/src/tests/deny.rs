@@ -317,6 +317,21 @@ async fn a_strangers_withdrawn_folder_is_a_problem_and_closes_no_path_of_the_col
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_folder_that_is_denied_while_it_is_withdrawn_stays_denied_after_the_undo() {
+    let site = site_of_bags().await;
+    let (data, scan) = (site.own("a/data").await, site.own("a/data/scan").await);
+    let (shared, other) = (site.own("b/bagit.txt").await, site.own("b/data/scan").await);
+    let mut covered = site.memory.reader().chunks(&site.link("a").await).await.unwrap();
+    covered.remove(&site.link("b/bagit.txt").await.top()[0]);
+    site.withdraw(covered);
+    assert!(!site.try_to_deny(&["box/a"], true).await[0].denial.is_complete);
+    site.withdraw([]);
+    let ways = ["/c/box@1/a/data/scan", &scan, &data, &format!("{data}/scan")];
+    assert_eq!(site.statuses("", ways).await, [451; 4]);
+    assert_eq!(site.statuses("", [&shared, &other, "/c/box@1/b/data/scan"]).await, [200; 3]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_denial_covers_every_spelling_of_its_path_and_both_twins_or_is_incomplete() {
     let site = site_of_box().await;
     let between = Vec::from_iter((0..CHUNK / 200).map(|n| format!("Mv{n:0200}")));

@@ -148,30 +148,35 @@ async fn a_large_file_is_read_far_ahead_only_for_a_fast_reader_and_while_there_i
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_read_has_20_s_for_its_first_4_mib_not_counting_its_readers_own_time() {
-    let site = Site::new(0, 64).await;
-    let (small, large) = (site.save(&random(3 * CHUNK)).await, site.save(&random(40 * MIB)).await);
-    // A reader who is presumed slow gets one chunk after the other.
-    let tight = Site::with(
-        Config { cache_mib: 0, buffer_mib: 0, ..Config::default() },
-        site.memory.clone(),
-    )
-    .await;
-    let (middle, began) = (site.save(&random(2 * MIB)).await, Instant::now());
-    site.memory.state().delay = Duration::from_secs(8);
-    let answer = tight.get(&middle, &[]).await;
-    assert!(answer.status() == 200 && try_body(answer).await.is_err());
-    assert!(began.elapsed() <= Duration::from_secs(20), "the answer is late");
-
-    site.memory.state().delay = Duration::from_secs(5);
-    let began = Instant::now();
-    assert_eq!(body(site.get(&large, &[]).await).await.len(), 40 * MIB);
-    assert!(began.elapsed() > Duration::from_secs(20), "the rest of a large file has no deadline");
-    let (mut pieces, mut len) = (tight.get(&small, &[]).await.into_body().into_data_stream(), 0);
-    while let Some(piece) = pieces.next().await {
-        let piece = piece.unwrap();
-        len += piece.len();
-        sleep(Duration::from_secs(30)).await;
+async fn a_download_outlasts_a_slow_network_or_reader_but_no_stall_of_20_s_at_its_start() {
+    // A reader who is presumed slow gets one block after the other.
+    let site = Site::new(0, 0).await;
+    let bytes = random(4 * 64 * 1024);
+    let path = site.save(&bytes).await;
+    let open = async |is_s3: bool| {
+        site.memory.state().delay = Duration::ZERO;
+        if !is_s3 {
+            return site.get(&path, &[]).await.into_body();
+        }
+        let place = crate::place::Location { root: path[3..].parse().unwrap(), path: "".into() };
+        let admitted = site.shared.deny.admit(None, &place, &site.memory.reader()).await.unwrap();
+        let Link::File(file) = &admitted.link else { unreachable!() };
+        let source = sectionstore_protocol::io::Source::of(None);
+        crate::content::stream(&site.shared, &admitted, source, file, 0..file.bytes())
+            .await
+            .unwrap()
+    };
+    for is_s3 in [false, true] {
+        for (network_s, reader_s, is_whole) in [(15, 0, true), (0, 30, true), (25, 0, false)] {
+            let (mut pieces, began) = (open(is_s3).await.into_data_stream(), Instant::now());
+            site.memory.state().delay = Duration::from_secs(network_s);
+            let mut got = Vec::new();
+            while let Some(Ok(piece)) = pieces.next().await {
+                got.extend(piece);
+                sleep(Duration::from_secs(reader_s)).await;
+            }
+            assert_eq!(got == bytes, is_whole, "{is_s3}, {network_s}, {reader_s}");
+            assert_eq!(began.elapsed() > Duration::from_secs(21), is_whole);
+        }
     }
-    assert_eq!(len, 3 * CHUNK);
 }
