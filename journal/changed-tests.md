@@ -956,6 +956,16 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | The outside scenarios `browsing`, `searched`, `denied` and the mishap of a denied path | They write the list with `deny add`, and are judged as before. The mishap denies each new file after its version. | As strict, by an independent test, but for new bytes at a denied path, where the promise has changed. |
 | `a_small_upload_is_answered_within_a_minute…` | No longer expected to fail, and it also demands 503. | Stricter, by an independent test. |
 | `a_read_has_20_s_for_its_first_4_mib…`, new in this round | It demanded that a slow download be cut, which lost downloads that 0.5.0 finished. `a_download_outlasts_a_slow_network_or_reader…` demands that a stalled one is cut and a slow one is not, for S3's bodies too. | not yet |
+| `a_new_key_in_a_backup_leaves_an_undone_withdrawal_undone` (expected failure) | Now `a_new_key_in_a_backup_takes_down_only_the_undone_withdrawals_that_it_is_told_to`, which passes, with each kind of answer. | stricter |
+| four tests of undos in `purges/old_copies.rs` | They expected the warning "This takes that down again". They now expect a refusal that names the same withdrawals, and then give `--take-down`. What ends up withdrawn is checked as before. | as strict |
+| `rebuild-takes-a-grants-name.py`, `rebuild-keeps-the-adopters-grant.py` | Now `a_rebuild_keeps_only_the_grants_that_staff_name_or_show_and_each_with_its_name` and `a_rebuilt_folder_ends_the_adopters_grant_and_withdraws_an_adopted_file`. `the_root_key_and_a_ticket_make_a_lost_folder_again` now shows the grant that it goes on to use. | as strict for the rule that replaces the guess |
+| `a_thief_of_the_gathering_machine_cannot_have_its_own_key_signed`, `so_has_a_backup_that_follows_symbolic_links` (expected failures), `a_backup_of_the_stewards_folder_has_at_most_one_of_the_keys_for_checkpoints` | Now `a_thief_of_the_gathering_machine_gets_no_new_key_and_cannot_have_its_own_signed` and `the_stewards_machine_never_has_a_key_for_checkpoints`, which pass, and allow no key where one was allowed. | stricter |
+| `a_replaced_services_key_comes_with_its_first_checkpoint` | Its option is gone, as it needed both secret keys on one machine. `new_readers_start_from_a_checkpoint_again_once_both_new_keys_have_signed` tests the way that is left. The other tests of keys and of `sign` only give the new options. | only a removed option's test went |
+| The gateway's `tests/deny.rs`, `likeness.rs` and `verdicts.rs`, and S3's tests of deny lines | Those about reading text, following lines, likeness and waiting for a search are deleted with that code. Those about what is refused and spared deny through the resolver, and demand 451 or 200 at once where they allowed 503. The expected failures of denied links, strangers' lines, unread lines, denied pages, remarks, late guesses and comments have passing successors there, in `deny_file.rs` and in `an_old_list_stops_a_gateway…`. Tests of new bytes at a denied path now expect them served, as that promise has changed. | not yet |
+| `nothing_denied_is_served_and_nothing_spared_refused…`, `a_restarted_gateway_refuses…` | The same readers and faults, with the list changed by the commands, and cut short once. The second now has a gateway that never saw the folder. | not yet |
+| `deny_line_under_withdrawal`, and the like phase of the outside scenario `denied` | **Laxer:** `deny add` of a withdrawn folder fails, and must be repeated after the undo. The gateway no longer follows anything by itself. The successor demands the failure, 451 on the folder's paths throughout, and 451 for the file's link after the repeat. | not yet |
+| The outside scenarios `browsing`, `searched`, `denied` and the mishap of a denied path | They write the list with `deny add`, and are judged as before. The mishap denies each new file after its version. | not yet |
+| `a_small_upload_is_answered_within_a_minute…` | No longer expected to fail, and it also demands 503. | not yet |
 | `a_leaver_needs_four_proofs_…`, `a_read_hedges_past_hung_holders_…`, `assert_leaves_beside`, `restart_starved` | Their set-ups relied on [the luck of a seed](protocol-6.md#what-the-step-showed-of-the-simulator), and now make their case. The limits are the same. | not yet |
 | `the_order_at_a_source_…`, and its twin on faster links, renamed | 15 s where the busiest link needed 11 is now 15/11 of what that link needs, in three layouts. | not yet |
 | `fifty_newcomers_are_adults_…` | The limit of 3/2 is now for the mean of three layouts, and each must be under 2. **Laxer for one layout.** | not yet |
@@ -975,7 +985,7 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `known-bugs/s3/valid-calls-are-refused.py` | Its disposition is now a passing case of `odd_headers`. The long key is a stated limit, whose error `standards` asserts. | not yet |
 | `known-bugs/s3/time-goes-forward.py` | Its case is now its control, and passes as `theft` in `s3_faults.py`. It is still expected to fail with `rm` in place of `restore`. | not yet |
 | `upgrade` in `s3_calls.py` | Deleted with the refusal that it tested, which only kept a name open to running programs of 0.3.0. | not yet |
-| `a_signed_file_is_void_once_another_copy_has_signed_with_the_key_and_a_ticket` (expected failure), `no_command_hands_over_a_signed_file_that_a_later_notice_has_overtaken` | The first is now `…_with_the_key_at_hand_or_offline`, and passes: the command refuses, and with `--overrule` outranks the file. The second deletes the key's note where it gave `--overrule`, as that option would now void the file that it needs. | not yet |
-| `ticket-lacks-new-contacts-after-require-protocol.py` | Deleted, as no fix is possible. `a_ticket_that_lacks_the_new_notice_is_not_said_to_spread_it` holds that the command says so. | not yet |
-| `a_signed_refounding_that_was_never_delivered_is_void_once_the_root_signs_anything_else` (expected failure) | It gave a section a whole entry, consents included, which must be obeyed however late. A file no longer has those. `a_signed_order_that_was_never_delivered_gets_no_consent_once_its_section_has_gone_on` tests that with the nodes' own answers. The simulator's helper for re-foundings now also summons each node. | not yet |
-| `no_command_brings_back_the_settings_of_a_backup_that_has_outnumbered_the_network`, `a_purge_deletes_nothing_that_the_network_still_serves` | In the first, the backup signs `home` and not `relays`, which can no longer outnumber a setting. The second gives `--take-down all`. Both check what they did. | not yet |
+| `a_signed_file_is_void_once_another_copy_has_signed_with_the_key_and_a_ticket` (expected failure), `no_command_hands_over_a_signed_file_that_a_later_notice_has_overtaken` | The first is now `…_with_the_key_at_hand_or_offline`, and passes: the command refuses, and with `--overrule` outranks the file. The second deletes the key's note where it gave `--overrule`, as that option would now void the file that it needs. | as strict |
+| `ticket-lacks-new-contacts-after-require-protocol.py` | Deleted, as no fix is possible. `a_ticket_that_lacks_the_new_notice_is_not_said_to_spread_it` holds that the command says so. | laxer, and mended: `the_ticket_gets_new_contacts_although_an_offline_notice_was_carried_away` is expected to fail |
+| `a_signed_refounding_that_was_never_delivered_is_void_once_the_root_signs_anything_else` (expected failure) | It gave a section a whole entry, consents included, which must be obeyed however late. A file no longer has those. `a_signed_order_that_was_never_delivered_gets_no_consent_once_its_section_has_gone_on` tests that with the nodes' own answers. The simulator's helper for re-foundings now also summons each node. | as strict for a dropped file. The limit of an entry that is already complete now has no test |
+| `no_command_brings_back_the_settings_of_a_backup_that_has_outnumbered_the_network`, `a_purge_deletes_nothing_that_the_network_still_serves` | In the first, the backup signs `home` and not `relays`, which can no longer outnumber a setting. The second gives `--take-down all`. Both check what they did. | as strict |

@@ -44,7 +44,14 @@ That did not fit into this release, in which purges were rewritten too. It is th
 ## What has no fix
 
 **Two copies of a key that sign once each.** Both are shown the same head, and neither hears of the other. One notice is delivered, and the other is dropped. Swap the two fates, and the signers have seen exactly the same, so they sign the same two notices.
-Nodes order those alike in both runs, so in one of them the dropped notice wins. This covers a root key without its note, and relays or contacts that two folders name without a network.
+Nodes order those alike in both runs, so in one of them the dropped notice wins. This covers an offline root key without its note, and relays or contacts that two folders name without a network.
 
 **A ticket that lacks new contacts.** An offline folder is the same whether its last long step was announced from another machine, or was never delivered while another copy signed a halt. In the first case nodes take new contacts only from a notice above that step. In the second, a ticket with such a notice undoes the halt.
 Signing on the head does not help: a small step above the last head that the folder knows is below the network's, so no node takes it. The folder must hear from the network, and `steward invite --ticket` is how it does. Until then the command says that its ticket lacks the change.
+
+## An independent check
+
+The first argument holds only if *both* copies sign offline, once each. It had also been used for a root key without its note. But if the later command has its key at hand, two steps on the head outrank a dropped notice, and today's rule does not. The same is true of the steward's key, which has no note.
+The model now shows both (`a_mislaid_notice_of_another_folder_undoes_no_later_command`), and that case is part of the open bug.
+
+The second argument holds for nodes, but not for the ticket's holder, for whom [something is left to try](bugs/ticket-lacks-new-contacts-after-a-resize.md). So that is an open bug again.

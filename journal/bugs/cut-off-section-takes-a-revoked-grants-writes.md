@@ -31,6 +31,8 @@ A write needs the confirmation of a quorum at the section's newest entry, so non
 
 **Cost.** One lookup of every section for each revocation. While any section is stopped, these commands fail after a minute, although the notice is in force elsewhere.
 
+**Checked.** An independent test agrees with the arguments above and below: a section cannot tell its own isolation from the others' absence.
+
 ## Why the moment after a cut has no fix either
 
 A message can be late by any time. So a run in which the cut heals, and the revocation is slower than the publisher's write, gives the section the same messages as one in which it is still cut off. Both runs above apply again.

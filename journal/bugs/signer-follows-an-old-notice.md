@@ -1,6 +1,6 @@
 # The signer took an old notice for the newest
 
-**Closed in 0.6.0 for keys and skipped files, and the rest has no fix.** No new key is taken from a gathered file, and `sign` refuses every file that skips the last. A thief can still gather a purge of other chunks, which its copy then undoes: see [the decision](../keys-stay-put.md#what-is-left). The rest is the history.
+**Closed in 0.6.0 for keys and skipped files, and the rest has no fix.** No new key is taken from a gathered file, and `sign` refuses every file that skips the last. A thief can still gather a purge of other chunks, which its copy then undoes: see [the decision](../keys-stay-put.md#what-is-left). An independent test agrees with that argument. The rest is the history.
 
 Found by a reading of the journal and the manual, at 71c9db53.
 

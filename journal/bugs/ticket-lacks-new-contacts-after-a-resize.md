@@ -1,6 +1,8 @@
 # A ticket lacks new contacts after an offline `resize`
 
-**No fix is possible,** and it is listed as a limit: see [the argument](../signing-on-the-head.md#what-has-no-fix). It now also follows an offline `home`, `zones` or `put-via`. The rest is the history.
+**Open.** It now also follows an offline `home`, `zones` or `put-via`. `the_ticket_gets_new_contacts_although_an_offline_notice_was_carried_away` is expected to fail.
+
+An independent test has checked [the argument that it has no fix](../signing-on-the-head.md#what-has-no-fix). It holds for what *nodes* take from such a ticket. But the ticket's holder needs no notice that nodes take: the second signature at the end of this file is left to try. The rest is the history.
 
 Found by an independent test of the mends.
 

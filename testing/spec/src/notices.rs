@@ -256,6 +256,10 @@ mod tests {
     const TODAY: Rules =
         Rules { rule: Rule::Strides, has_note: false, folders: 2, commands: 4, allows: |_| true };
 
+    fn mislays(way: Way) -> bool {
+        matches!(way, Way::Whole | Way::Dropped)
+    }
+
     fn at_hand(way: Way) -> bool {
         !matches!(way, Way::Carried | Way::Dropped)
     }
@@ -293,8 +297,16 @@ mod tests {
         exhaustively(Rules { has_note: true, allows, ..TODAY });
     }
 
+    /// Open: the same. That is the steward's key, or a root key that has lost its note.
     #[test]
-    fn two_steps_on_the_head_would_end_both_and_one_would_not() {
+    #[should_panic(expected = "counterexample")]
+    fn a_mislaid_notice_of_another_folder_undoes_no_later_command() {
+        exhaustively(Rules { allows: mislays, ..TODAY });
+    }
+
+    #[test]
+    fn two_steps_on_the_head_would_end_all_three_and_one_would_not() {
+        exhaustively(Rules { rule: Rule::Head, allows: mislays, ..TODAY });
         exhaustively(Rules { rule: Rule::Head, allows: at_hand, ..TODAY });
         exhaustively(Rules { rule: Rule::Head, has_note: true, ..TODAY });
         counterexample(Rules { rule: Rule::HeadOnce, allows: at_hand, ..TODAY }, NOTHING_UNDONE);

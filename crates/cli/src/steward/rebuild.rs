@@ -118,9 +118,8 @@ pub fn complete_ledger(
         may_be_partial,
     )?;
     disown(lacking.values_mut());
-    let listed = ledger::read(dir, |entry| entry.kind == "grant" || entry.revoked.is_some())?;
     let mut all = lacking.clone();
-    all.extend(listed.into_iter().map(|entry| (entry.item(), entry)));
+    all.extend(claimable(dir)?);
     lacking.extend(claim(network, &all, grants)?);
     if lacking.is_empty() {
         return Ok(());
@@ -128,6 +127,21 @@ pub fn complete_ledger(
     describe(&lacking);
     ensure!(agrees, "nothing is replaced yet: add --yes");
     ledger::append(dir, &Vec::from_iter(lacking.into_values()))
+}
+
+/// Fails if the ledger in `dir` has yet to get one of the `grants`, when it is too late for that.
+pub fn ensure_claimed(dir: &Path, network: &Network, grants: &[String]) -> Result<()> {
+    ensure!(
+        grants.is_empty() || claim(network, &claimable(dir)?, grants)?.is_empty(),
+        "that file would end a grant of --keep-grant: gather again with it"
+    );
+    Ok(())
+}
+
+/// The lines of the ledger in `dir` that [`claim`] must know.
+fn claimable(dir: &Path) -> Result<BTreeMap<Item, Issued>> {
+    let listed = ledger::read(dir, |entry| entry.kind == "grant" || entry.revoked.is_some())?;
+    Ok(listed.into_iter().map(|entry| (entry.item(), entry)).collect())
 }
 
 /// Marks the grants among `entries` as [`UNCLAIMED`].

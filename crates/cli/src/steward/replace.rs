@@ -132,6 +132,7 @@ impl ReplaceKey {
             let (epoch, kept) = match root.gathered() {
                 Some(draft) => {
                     ensure_in_ledger(dir, draft)?;
+                    rebuild::ensure_claimed(dir, &steward.network, &self.keep_grant)?;
                     let named = draft.next.steward.map_or(epoch, |it| it.epoch.max(epoch));
                     (named, (draft.next.kept.clone(), draft.pieces.clone()))
                 }

@@ -672,6 +672,10 @@ fn revoke_names_a_section_that_has_not_adopted_it_and_succeeds_only_once_that_ha
     wait_until("the section to be named", || {
         Ok(failure(&shell, "steward revoke thief --yes --patience 3").contains(&named))
     })?;
+    shell.run("steward invite --label Ada")?;
+    wait_until("`reissue` to say that it has made no invite", || {
+        Ok(failure(&shell, "steward reissue Ada --yes --patience 3").contains("no new invite"))
+    })?;
     wait_until("`announce` to name it too", || {
         Ok(failure(&shell, "steward announce steward/notice --patience 3").contains(&named))
     })?;

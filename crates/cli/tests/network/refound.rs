@@ -121,6 +121,23 @@ fn a_signed_re_founding_is_refused_in_a_later_outage_for_which_nobody_has_signed
     Ok(())
 }
 
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+fn a_new_elder_that_is_silent_at_delivery_is_named_and_the_file_holds_once_it_is_back() -> Result<()>
+{
+    let network = start("--nodes 6 --elders 4 --gateways 0 --refound-after 5");
+    // The order must seat all four that are left.
+    let silent = network.settle_seats()?.elders().pop_last().context("no elder")?;
+    let (shell, node) = (Shell::of(&network), network.node(&silent)?);
+    behead(&network)?;
+    wait_for("consent", || shell.run("steward refound / --gather file"))?;
+    shell.run(&with_key(&network, "--sign file --yes"))?;
+    network.pause(&node)?;
+    await_refusal(&shell, "steward refound / --deliver file", &silent.to_string()[..16])?;
+    network.resume(&node)?;
+    wait_for("the delivery", || shell.run("steward refound / --deliver file")).map(drop)
+}
+
 /// Half of the elders are left. But one of them may lie, and the others may return as the order is delivered.
 #[test]
 #[ignore = "slow: .ci/run runs it"]

@@ -228,6 +228,21 @@ fn a_rebuild_keeps_only_the_grants_that_staff_name_or_show_and_each_with_its_nam
 }
 
 #[test]
+fn a_grant_that_is_named_only_at_delivery_is_not_ended_without_a_word() -> Result<()> {
+    let shell = founded()?;
+    let replace = "steward replace-key steward --dir old --keep-grant grant";
+    shell.script(
+        "cp -a steward old; umask 077; sectionstore steward grant > grant
+         sectionstore steward replace-key steward --dir old --gather draft
+         sectionstore steward sign draft --new-key key --yes",
+    )?;
+    shell.refuses(&format!("{replace} --deliver draft --new-key key"), "gather again with it");
+    shell.run(&format!("{replace} --gather draft"))?;
+    shell.run("steward sign draft --new-key next --overrule --yes")?;
+    shell.run(&format!("{replace} --deliver draft --new-key next")).map(drop)
+}
+
+#[test]
 fn a_rebuild_says_that_what_an_earlier_replacement_has_kept_stays_good() -> Result<()> {
     let Staff { office, safe, network: _network } = Staff::new()?;
     let replace = |flags: &str| {
@@ -571,6 +586,17 @@ fn the_ticket_gets_new_contacts_once_an_offline_resize_is_announced() -> Result<
     let ticket: Ticket = office.script("cat steward/ticket")?.parse()?;
     assert_eq!(ticket.notices.root().contacts, [contact]);
     Ok(())
+}
+
+/// The folder is the same whether or not its first notice has been announced from another machine.
+#[test]
+#[should_panic(expected = "the ticket lacks the contact")]
+fn the_ticket_gets_new_contacts_although_an_offline_notice_was_carried_away() {
+    let shell = founded().unwrap();
+    shell.run("steward require-protocol 4").unwrap();
+    shell.run("steward contacts 127.0.0.1:8").unwrap();
+    let ticket: Ticket = shell.script("cat steward/ticket").unwrap().parse().unwrap();
+    assert_eq!(ticket.notices.root().contacts, ["127.0.0.1:8"], "the ticket lacks the contact");
 }
 
 #[test]

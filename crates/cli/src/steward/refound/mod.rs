@@ -374,11 +374,16 @@ async fn with_consents(client: &Client, order: &Order, contacts: &[Contact]) -> 
             left.retain(|it| it.0 != key);
         }
     }
+    // A liar can offer and never consent, and would be seated by each new order.
+    let section = entry.refounded().context("that file has no re-founding")?;
+    let absent = left.iter().filter_map(|(key, _)| section.member_with(key));
+    let absent = Vec::from_iter(absent.map(|(address, _)| format!("{:.16}", address.to_string())));
     ensure!(
         left.is_empty(),
-        "nothing is delivered, as {} of its new elders no longer consent, or do not answer. The section may have \
-         gone on, or they have restarted: gather again",
-        left.len()
+        "nothing is delivered, as these new elders no longer consent, or do not answer: {}. If they were only out \
+         of reach, deliver again. If they are gone or have restarted, or the section has gone on, gather again. If \
+         one of them fails every order, `steward revoke` it first",
+        absent.join(", ")
     );
     Ok(entry)
 }
