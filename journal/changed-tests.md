@@ -940,6 +940,7 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `default_storm` | Its 50 nodes seated 31 elders. It now has 70, and fails unless 43 are seated before the storm. The faults, their times and the load are the same. | not yet |
 | The simulator's judge of deletions, as 0.5.0 changed it | No change. It takes another section's stamp for a proof of a chunk that is taken down. | Sound. A stamp counts only if the prover's disk really had a sound copy, the asker is outside that section, and its own lists name the chunk. So five true copies are still demanded, and a liar's stamp without the bytes is still caught. |
 | `a_hit_leads_to_its_own_scan_or_else_to_the_text` | Two cases now demand the text and not an image: `Bilder/1.jpg`, which nothing tells from an unrelated `photos/1.jpg`, and `scans/1.png` while `covers/1.jpg` is there too. Three cases are new. | not yet |
+| `a_hit_leads_to_its_own_scan_or_else_to_the_text` | Two cases now demand the text and not an image: `Bilder/1.jpg`, which nothing tells from an unrelated `photos/1.jpg`, and `scans/1.png` while `covers/1.jpg` is there too. Three cases are new. | As strict: each case still demands one exact page, and the two that changed now demand what the rule says. No case has gone. |
 | `a_thief_of_the_stock_cannot_vote_as_a_volunteer_who_enrols_later`, `a_copy_from_before_the_first_start_gives_no_key_of_a_node_that_its_section_has_forgotten` | Both were expected failures that looked for a node's key in the desk's halves, which no longer make one. `a_copy_of_the_stock_has_no_volunteers_key_and_a_displaced_volunteer_gets_a_new_invite` joins two real nodes from two copies of one stock. | not yet |
 | `nor_does_one_of_a_program_that_leaves_out_the_check` | An expected failure. `no_version_names_a_purged_chunk` now demands the refusal of `save_version` too, for all three edits. | not yet |
 | `an_unlisted_file_of_three_chunks_is_rescued_whole_without_its_link`, `a_folder_without_its_journal_gives_no_withdrawn_file` | Expected failures on a folder of 0.3.0, which lacks the facts. Each is now a passing test of a folder that today's library and nodes have left. | not yet |

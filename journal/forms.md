@@ -24,7 +24,8 @@ A text in a folder of texts gets a scan if every image among its candidates is l
 
 - `ocr/1.txt` no longer opens `Bilder/1.jpg`, as nothing tells that folder from `photos`. The words are English.
 - Folders are listed, where a stem was looked up before. A page lists 40,000 entries around a folder at most. Beyond that it pairs only within the folder, and a citation says that it has not compared all.
-- If scans are numbered from 0 and texts from 1, the names themselves are wrong, and no rule on names can see it. Only a stated table of sheets could.
+- We thought that no rule on names could see scans that are numbered from 0 beside texts from 1. [An independent test](checks/0.6.0-pages.md) found that the first and last numbers of the two series show it.
+  What no name shows is a shift within one range, as after a sheet that was scanned twice.
 - More than 16 folders side by side are taken for volumes, and only those that are named for a form are looked into.
 
 Times of a warm gateway on a very busy machine, from four or five requests each, so only their size counts:
@@ -36,3 +37,4 @@ Times of a warm gateway on a very busy machine, from four or five requests each,
 | an earlier version's page of a sheet in that volume | 4 to 11 ms | 52 to 64 ms | 33 to 37 ms |
 
 So the last two are slower than before. Keeping a folder's parsed names, as its sorted entries are kept, should win most of that back, and was not tried.
+On a quieter machine, an independent test found the second row equal to 0.5.0, and the third at 7 ms against 3 ms.

@@ -62,6 +62,37 @@ fn a_withdrawal_names_other_forms_earlier_contents_and_whole_volumes_with_a_comm
 }
 
 #[test]
+fn a_withdrawal_names_later_contents_folders_beside_an_unknown_one_and_a_shifted_count()
+-> Result<()> {
+    let network = start("--nodes 5 --elders 4 --gateways 0");
+    let (shell, dir) = (Shell::of(&network), network.dir().join("steward"));
+    publish(&shell, "a/{Bilder/1.jpg,ocr/1.txt} b/{jpg/{0,1}.jpg,ocr/{1,2}.txt} c/1.{jpg,tif}")?;
+    let cited =
+        shell.json("put all --into sample/town")?["version"].as_u64().context("no version")?;
+    publish(&shell, "c/1.tif")?;
+    let withdraw =
+        |what: &str| shell.run(&format!("steward withdraw --dir {} --yes {what}", dir.display()));
+    for (what, line) in [
+        (
+            "sample/town/a/Bilder".to_owned(),
+            "\"sample/town/a/ocr\" (a similar name or place)".to_owned(),
+        ),
+        (
+            "sample/town/b/jpg/1.jpg".into(),
+            "\"town/b/ocr/1.txt\" is counted from another number".into(),
+        ),
+        (
+            format!("sample@{cited}/town/c/1.jpg"),
+            format!("\"sample@{}/town/c/1.tif\" (in a later version)", cited + 1),
+        ),
+    ] {
+        let said = withdraw(&what)?;
+        assert!(said.contains(&line), "{said}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_redacted_copy_is_told_that_it_shares_chunks_and_is_saved_in_the_way_that_it_is_told()
 -> Result<()> {
     let network = start("--nodes 5 --elders 4 --gateways 0 --chunk-kib 4");

@@ -9,8 +9,9 @@ const TEXTS: &str = "alto fulltext hocr ocr text texts transcript transcripts tx
 /// Words for an image that is too small to read.
 const THUMBNAILS: &str = "preview previews thumb thumbnail thumbnails thumbs tn";
 /// The other words that say which form a file is, and nothing about which record.
-const OTHER_FORMS: &str = "access derivative derivatives image images img jp2 jpeg jpegs jpg jpgs large master masters \
-    medium original originals p page pages pdf pdfs png preservation scan scans small tif tiff tiffs tifs web webp";
+const OTHER_FORMS: &str = "access default derivative derivatives download image images img jp2 jpeg jpegs jpg jpgs \
+    large master masters max media medium min orig original originals p page pages pdf pdfs png preservation scan \
+    scans small tif tiff tiffs tifs web webp";
 
 pub(super) fn is_among(words: &str, word: &str) -> bool {
     words.split(' ').any(|it| it.eq_ignore_ascii_case(word))
@@ -104,7 +105,7 @@ impl Title {
     }
 }
 
-fn is_number(word: &str) -> bool {
+pub(super) fn is_number(word: &str) -> bool {
     word.starts_with(|c: char| c.is_ascii_digit())
 }
 

@@ -11,7 +11,7 @@ use futures_util::{StreamExt, TryStreamExt};
 use unicode_normalization::UnicodeNormalization;
 
 use super::names::{Title, split};
-use crate::{Error, FolderEntry, FolderLink, Link, Reader};
+use crate::{Error, FolderEntry, FolderLink, Link, Reader, spelling};
 
 /// More folders than this, side by side, are other volumes and no other forms.
 const MOST_NEAR: usize = 16;
@@ -36,7 +36,7 @@ pub(super) enum Place {
     Own,
     Volume,
     Near,
-    /// On the way to the volume, where only a file that is named after the volume counts.
+    /// On the way to the volume. If the own folder has a form's name that is not known, the other forms lie here.
     Outside,
 }
 
@@ -108,7 +108,8 @@ impl<'a> Volume<'a> {
         Some((folder, place))
     }
 
-    /// Gives the files of `folder` to `each`. If there are too many, it gives at least those with one of the `stems`.
+    /// Gives the files of `folder` to `each`, and in the own one also the folders that are named as one of the `stems`.
+    /// If there are too many, it gives at least the files with one of those.
     pub async fn list(
         &mut self,
         (folder, place): (&Folder, Place),
@@ -130,12 +131,23 @@ impl<'a> Volume<'a> {
                     each(entry);
                     continue;
                 };
-                let (path, matched) = (join(&folder.path, &entry.name), self.step(folder, &entry));
+                let (path, title) = (join(&folder.path, &entry.name), Title::of(&entry.name));
+                let matched = self.step(folder, &title);
+                // As `thumbs/1881_800` does.
+                let extends_a_name = || {
+                    let name = folder.matched.and_then(|it| self.names.get(it));
+                    name.is_some_and(|it| title.words.starts_with(it))
+                };
                 let below = Folder { path, link, matched };
                 match matched {
                     Some(_) => self.add(below),
-                    None if has_near && near.len() <= MOST_NEAR => near.push(below),
+                    None if near.len() <= MOST_NEAR && (has_near || extends_a_name()) => {
+                        near.push(below)
+                    }
                     None => {}
+                }
+                if place == Place::Own && stems.iter().any(|it| spelling::same(it, &entry.name)) {
+                    each(entry);
                 }
             }
         }
@@ -153,9 +165,9 @@ impl<'a> Volume<'a> {
         }
     }
 
-    /// How many of the volume's names the path of `entry` has, if it leads to the volume.
-    fn step(&self, folder: &Folder, entry: &FolderEntry) -> Option<usize> {
-        let (matched, title) = (folder.matched?, Title::of(&entry.name));
+    /// How many of the volume's names the path of a folder within `folder` has, if it leads to the volume.
+    fn step(&self, folder: &Folder, title: &Title) -> Option<usize> {
+        let matched = folder.matched?;
         if title.names_only_a_form() {
             return Some(matched);
         }

@@ -1,4 +1,4 @@
-//! What a withdrawal leaves public, although it may be the same record: other forms, earlier contents, and the
+//! What a withdrawal leaves public, although it may be the same record: other forms, other versions' contents, and the
 //! volume's PDFs and METS.
 //!
 //! Names only suggest these, so none is withdrawn unasked. The steward gets the list, and the command that covers it.
@@ -22,7 +22,7 @@ use tokio::time::timeout;
 
 use crate::console::{count, program, quoted};
 
-/// A withdrawal may be urgent. It looks for so long in the version that is named, and in the earlier ones.
+/// A withdrawal may be urgent. It looks for so long in the version that is named, and in the earlier or the later ones.
 const PATIENCE: (Duration, Duration) = (Duration::from_secs(30), Duration::from_secs(10));
 /// The entries that are listed around one folder, and the differences that are noted between two of its states.
 const MOST_ENTRIES: usize = 1_000_000;
@@ -36,16 +36,24 @@ enum Relation {
     Whole,
     Earlier,
     Possible,
+    /// It may be the redacted copy.
+    Later,
 }
 
 impl Relation {
+    /// This one, unless it is only possible.
+    fn by(self, kinship: Kinship) -> Self {
+        if kinship <= Kinship::Likely { self } else { Self::Possible }
+    }
+
     /// For programs, and for people.
     fn words(self) -> (&'static str, &'static str) {
         match self {
             Self::Form => ("form", "another form"),
             Self::Whole => ("whole", "may hold the whole volume"),
             Self::Earlier => ("earlier", "in an earlier version"),
-            Self::Possible => ("possible", "a similar name"),
+            Self::Possible => ("possible", "a similar name or place"),
+            Self::Later => ("later", "in a later version"),
         }
     }
 }
@@ -130,31 +138,40 @@ impl Related {
             }
             Err(_) => _ = self.doubts.insert(format!("{root} took too long to look at")),
         }
-        if let Some(version) = top.version {
-            self.look_back(reader, version, &targets, &folders).await;
+        if let (Root::Name(name, _), Some(named)) = (root, top.version) {
+            let number = named.number();
+            self.look_back(reader, (named, number), &targets, &folders).await;
+            let newest =
+                client.resolve(&Reference::new(Root::Name(name.clone(), None), "")).await?;
+            if let Some(newest) = newest.version.filter(|it| it.number() > number) {
+                self.look_back(reader, (newest, number), &targets, &folders).await;
+            }
         }
         Ok(())
     }
 
-    /// Looks in each version before `named` in which the `folders` are not as in a later one.
+    /// Looks in each version from `newest` back in which the `folders` are not as in a later one. It passes over the one
+    /// with the `number` that was named, and ends there if it began later.
     async fn look_back(
         &mut self,
         reader: &Reader,
-        named: CollectionVersion,
+        (newest, number): (CollectionVersion, u64),
         targets: &[(&str, Target<'_>)],
         folders: &BTreeSet<String>,
     ) {
-        let (number, mut last, mut seen) = (named.number(), named.root(), HashSet::new());
+        let (mut last, mut seen) = (newest.root(), HashSet::new());
         let with_state = |version: CollectionVersion| async move {
             let links = join_all(folders.iter().map(|it| reader.resolve(version.link(), it))).await;
             // What cannot be read is looked at, so that the cause is told.
             let is_known = links.iter().all(|it| matches!(it, Ok(_) | Err(Error::NoSuchPath(_))));
             Ok((version, is_known.then(|| Vec::from_iter(links.into_iter().map(Result::ok)))))
         };
-        let versions =
-            reader.log(named, usize::MAX).map_ok(with_state).try_buffered(VERSIONS_AT_ONCE);
+        let is_later = newest.number() > number;
+        let versions = reader.log(newest, usize::MAX);
+        let versions = versions.try_take_while(|it| ready(Ok(!is_later || it.number() > number)));
+        let versions = versions.map_ok(with_state).try_buffered(VERSIONS_AT_ONCE);
         let changed = versions.try_filter(|(version, state)| {
-            ready(state.clone().is_none_or(|it| seen.insert(it)) && version.number() < number)
+            ready(state.clone().is_none_or(|it| seen.insert(it)) && version.number() != number)
         });
         let looks = changed.map_ok(|(version, _)| async move {
             Ok((version.root(), look(reader, (&version.root(), version.link()), targets).await.0))
@@ -163,7 +180,7 @@ impl Related {
             let mut looks = pin!(looks.try_buffered(VERSIONS_AT_ONCE));
             while let Some(next) = looks.next().await {
                 let (root, related) = next?;
-                self.add(related, Some(Relation::Earlier));
+                self.add(related, Some(if is_later { Relation::Later } else { Relation::Earlier }));
                 last = root;
             }
             Ok::<_, Error>(())
@@ -237,7 +254,8 @@ async fn look(
     let (mut related, mut folders) = (Related::default(), BTreeSet::new());
     for (folder, target) in targets {
         let mut found = Vec::new();
-        match look_at(reader, (top, folder), target, &mut found, &mut folders).await {
+        let notes = (&mut folders, &mut related.doubts);
+        match look_at(reader, (top, folder), target, &mut found, notes).await {
             Ok(()) => {}
             Err(cause) => related.doubt(root, &cause),
         }
@@ -255,26 +273,34 @@ async fn look_at(
     (top, folder): (&Link, &str),
     target: &Target<'_>,
     found: &mut Vec<(Relation, String, Link)>,
-    folders: &mut BTreeSet<String>,
+    (folders, doubts): (&mut BTreeSet<String>, &mut BTreeSet<String>),
 ) -> Result<(), Error> {
     let names = if let Target::Files(names) = target { &names[..] } else { &[] };
-    let mut forms = reader.forms(top, (folder, names), MOST_ENTRIES).await?;
+    let mut forms = reader.forms(top, (folder, names), MOST_ENTRIES, true).await?;
+    let parent = |path: &str| path.rsplit_once('/').unwrap_or_default().0.to_owned();
     for form in forms.of_each.into_iter().flatten() {
-        let is_likely = form.kinship <= Kinship::Likely;
-        found.push((
-            if is_likely { Relation::Form } else { Relation::Possible },
-            form.path,
-            form.link,
-        ));
+        folders.insert(parent(&form.path));
+        if form.is_shifted {
+            doubts.insert(format!(
+                "{:?} is counted from another number: look at the sheets before and after it too",
+                form.path
+            ));
+        }
+        let kinship = if form.is_shifted { Kinship::Possible } else { form.kinship };
+        found.push((Relation::Form.by(kinship), form.path, form.link));
     }
     let is_within = |path: &str, folder: &str| Path::new(path).starts_with(folder);
     forms.wholes.retain(|path, _| !(names.is_empty() && is_within(path, folder)));
-    found.extend(forms.wholes.into_iter().map(|(path, link)| (Relation::Whole, path, link)));
-    folders.extend(found.iter().map(|it| it.1.rsplit_once('/').unwrap_or_default().0.to_owned()));
-    folders.extend(forms.folders.keys().cloned());
+    // What is only possible may lie in a folder that changes with every version.
+    let is_likely = |it: &(&String, &(Link, Kinship))| it.1.1 <= Kinship::Likely;
+    folders.extend(forms.wholes.iter().filter(is_likely).map(|it| parent(it.0)));
+    folders.extend(forms.folders.iter().filter(is_likely).map(|it| it.0.clone()));
+    let graded =
+        |relation: Relation| move |(path, (link, kinship))| (relation.by(kinship), path, link);
+    found.extend(forms.wholes.into_iter().map(graded(Relation::Whole)));
     if let Target::Folder(named) = target {
         forms.folders.retain(|path, _| !is_within(path, folder) && !is_within(folder, path));
-        found.extend(forms.folders.into_iter().map(|(path, link)| (Relation::Form, path, link)));
+        found.extend(forms.folders.into_iter().map(graded(Relation::Form)));
         let (state, found) = (reader.resolve(top, folder).await?, Mutex::new(found));
         let note = |Difference { path, old, .. }| {
             let old = old.map(|link| (Relation::Earlier, format!("{folder}/{path}"), link));

@@ -86,7 +86,8 @@ pub(super) async fn compare(old: &Inside, new: &Inside, path: &str) -> Result<St
 /// By their paths, and whether those are all.
 async fn forms_of(top: &Inside, path: &str) -> Result<(BTreeMap<String, Form>, bool), Problem> {
     let (folder, name) = parent(path);
-    let found = reader(top).await?.forms(&top.place.root, (folder, &[name]), MOST_ENTRIES).await?;
+    let found =
+        reader(top).await?.forms(&top.place.root, (folder, &[name]), MOST_ENTRIES, false).await?;
     let forms = found.of_each.into_iter().flatten().map(|it| (it.path.clone(), it));
     Ok((forms.collect(), found.gap.is_none()))
 }
