@@ -937,7 +937,7 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 
 | test | change, and why it is as strict or no longer applies | checked by an independent reading |
 |---|---|---|
-| `default_storm` | Its 50 nodes seated 31 elders. It now has 70, and fails unless 43 are seated before the storm. The faults, their times and the load are the same. | not yet |
+| `default_storm` | Its 50 nodes seated 31 elders. It now has 70, and fails unless 43 are seated before the storm. The faults, their times and the load are the same. | Stricter. The faults' flags and the seed are the same, and the seats are asserted. By reading only. |
 | The simulator's judge of deletions, as 0.5.0 changed it | No change. It takes another section's stamp for a proof of a chunk that is taken down. | Sound. A stamp counts only if the prover's disk really had a sound copy, the asker is outside that section, and its own lists name the chunk. So five true copies are still demanded, and a liar's stamp without the bytes is still caught. |
 | `a_hit_leads_to_its_own_scan_or_else_to_the_text` | Two cases now demand the text and not an image: `Bilder/1.jpg`, which nothing tells from an unrelated `photos/1.jpg`, and `scans/1.png` while `covers/1.jpg` is there too. Three cases are new. | not yet |
 | `a_hit_leads_to_its_own_scan_or_else_to_the_text` | Two cases now demand the text and not an image: `Bilder/1.jpg`, which nothing tells from an unrelated `photos/1.jpg`, and `scans/1.png` while `covers/1.jpg` is there too. Three cases are new. | As strict: each case still demands one exact page, and the two that changed now demand what the rule says. No case has gone. |
@@ -967,13 +967,13 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `deny_line_under_withdrawal`, and the like phase of the outside scenario `denied` | **Laxer:** `deny add` of a withdrawn folder fails, and must be repeated after the undo. The gateway no longer follows anything by itself. The successor demands the failure, 451 on the folder's paths throughout, and 451 for the file's link after the repeat. | not yet |
 | The outside scenarios `browsing`, `searched`, `denied` and the mishap of a denied path | They write the list with `deny add`, and are judged as before. The mishap denies each new file after its version. | not yet |
 | `a_small_upload_is_answered_within_a_minute…` | No longer expected to fail, and it also demands 503. | not yet |
-| `a_leaver_needs_four_proofs_…`, `a_read_hedges_past_hung_holders_…`, `assert_leaves_beside`, `restart_starved` | Their set-ups relied on [the luck of a seed](protocol-6.md#what-the-step-showed-of-the-simulator), and now make their case. The limits are the same. | not yet |
-| `the_order_at_a_source_…`, and its twin on faster links, renamed | 15 s where the busiest link needed 11 is now 15/11 of what that link needs, in three layouts. | not yet |
-| `fifty_newcomers_are_adults_…` | The limit of 3/2 is now for the mean of three layouts, and each must be under 2. **Laxer for one layout.** | not yet |
-| Two of `s26_…`, `repair_is_in_time_after_eight_neighbours_…` | Their nodes stop at protocol 5, which keeps their runs as they were. **The first two fail in the new layouts,** and one has a twin that is expected to fail. | not yet |
-| `a_re_founding_gives_no_number_a_second_time`, `owners_hear_…_after_a_second_re_founding_too`, `a_version_skips_only_the_numbers_…` | A new name in a re-founded section now skips, and an order no longer takes a list of names. | not yet |
-| Three tests of messages for a peer of protocol 4, and the relay's guest of 0.3.0 | That protocol is no longer spoken. `a_stopped_network_of_0_3_0_opens_in_place` has what it stored. | not yet |
-| `nor_is_one_that_was_dated_just_before_a_quick_start`, `a_port_that_was_closed_before_the_start_…` | Expected failures of units that no longer decide. Each now passes on real processes, the first as `an_edit_does_not_undo_a_version_that_was_dated_before_…`. Two rows of the test of bases went, whose case `Start::base` answers before it reads a date. | not yet |
+| `a_leaver_needs_four_proofs_…`, `a_read_hedges_past_hung_holders_…`, `assert_leaves_beside`, `restart_starved` | Their set-ups relied on [the luck of a seed](protocol-6.md#what-the-step-showed-of-the-simulator), and now make their case. The limits are the same. | **Two were laxer:** the leaver got up to 65 s more, and `restart_starved` a minute of rest. Their old runs are back beside the new ones, and pass. The hedged read is as strict, as a hung holder is now surely asked first. So is `assert_leaves_beside`, which picks another holder only where the section would stop. |
+| `the_order_at_a_source_…`, and its twin on faster links, renamed | 15 s where the busiest link needed 11 is now 15/11 of what that link needs, in three layouts. | **Laxer,** as its limit followed the run's own spread over the sources. The old runs are back beside the new ones, with 15 s and 4 s, and pass. |
+| `fifty_newcomers_are_adults_…` | The limit of 3/2 is now for the mean of three layouts, and each must be under 2. **Laxer for one layout.** | **Laxer,** and it had left `cargo test`. The old run is back there with its limit, as `…_within_three_halves_…`, and takes 1.19. |
+| Two of `s26_…`, `repair_is_in_time_after_eight_neighbours_…` | Their nodes stop at protocol 5, which keeps their runs as they were. **The first two fail in the new layouts,** and one has a twin that is expected to fail. | As strict: the same runs and limits, and custody reads no protocol. The weakness in other layouts is real, and stated as a limit. |
+| `a_re_founding_gives_no_number_a_second_time`, `owners_hear_…_after_a_second_re_founding_too`, `a_version_skips_only_the_numbers_…` | A new name in a re-founded section now skips, and an order no longer takes a list of names. | As strict. They demand the new rule, and the orders of protocols 4 and 5 are still judged. |
+| Three tests of messages for a peer of protocol 4, and the relay's guest of 0.3.0 | That protocol is no longer spoken. `a_stopped_network_of_0_3_0_opens_in_place` has what it stored. | Only a removed feature's tests went. Messages are now checked in protocol 5. |
+| `nor_is_one_that_was_dated_just_before_a_quick_start`, `a_port_that_was_closed_before_the_start_…` | Expected failures of units that no longer decide. Each now passes on real processes, the first as `an_edit_does_not_undo_a_version_that_was_dated_before_…`. Two rows of the test of bases went, whose case `Start::base` answers before it reads a date. | Stricter. The two rows of the test of bases had a head that was already known, which one line now answers, and each edit in a row passes through it. |
 | `a_purge_spares_an_unlisted_record_whose_top_page_is_away_without_a_trace` | No search can pass it. Two tests replace it, in memory and on nodes: the record stops `--forget`, and an undo mends it. | not yet |
 | The four tests in `purges/stolen.rs`, and those of `--with-earlier-states` and `--stolen-since` elsewhere | The options are gone. The same histories now name versions and links, and expect the same files to stay. The test of a slow clock, and two of dated pages, no longer apply. `a_purge_with_earlier_states_spares_what_those_have_at_other_paths_in_the_folder` is gone, as a range covers all that its versions have under the path. | not yet |
 | Ten tests of doubted folders in `purges/old_copies.rs`, and the end of `a_link_that_was_spared_in_gathering_stays_spared_if_that_file_is_dropped` | They expected a backup to refuse, lest it purge a spared record. Their successors let it purge with `--no-copy`, and expect that record to be whole. | not yet |

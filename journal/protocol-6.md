@@ -44,6 +44,8 @@ One more entry at a network's start gives every seed other addresses. Eleven sce
 | `s26_last_copies_go_first_…` | 3 to 62% early | 0 to 52% | See below. The limit is 25%, and each protocol passes 5 or 4 of 10 seeds. |
 | `s26_after_thirty_crowded_deaths_…` | 14.2 to 20.8% early | 16.4 to 18.1% | See below. The limit is 14.3%, and only the test's own seeds under 5 pass. |
 
+Four of those changes had made a test laxer for its old run. An [independent test](checks/0.6.0-protocol.md) has put each old run back beside the new ones, with its old limit.
+
 **The last two show a weakness that is older than the step, and that we have not mended.** Last copies go first less strictly than those tests claim. A source gives one copy in four to its askers in turn, as a need is only the asker's word, and the traces show that very pattern.
 In some layouts the others' share then grows further. By reading, that is when few nodes fetch the last copies: each has two requests out, and these wait behind a second of the link's backlog.
 The cures to try are a rarer turn, which gives liars more of a link, and a wider window for last copies. Either moves every scenario of repair.

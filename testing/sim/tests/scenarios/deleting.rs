@@ -72,19 +72,26 @@ fn a_prover_cannot_foresee_which_kilobyte_it_is_asked_for() {
 
 #[test]
 fn a_leaver_needs_four_proofs_and_needs_them_again_if_a_prover_goes_first() {
-    let (mut world, _, old, new) = displaced_copies(63);
+    assert_needs_four_proofs(first_layout(63), |_, _, _| {});
+    // In most layouts it is then waiting for a dropped proof, for up to a minute.
+    assert_needs_four_proofs(Setup::new(63), |world, leaver, prover| {
+        let asks = world.record(move |e| {
+            (e.from, e.to) == (leaver, prover)
+                && matches!(e.message.custody(), Some(Request::Prove { .. }))
+        });
+        world.step_until("it asks again", secs(65), |_| asks.count() > 0);
+    });
+}
+
+/// `wait` gets the leaver and a mute prover, just before that one's proofs get through.
+fn assert_needs_four_proofs(setup: Setup, wait: fn(&mut World, HostId, HostId)) {
+    let (mut world, _, old, new) = displaced_copies_in(setup);
     // Two of the five next holders send no proofs, and then one.
     let mute = |node| move |e: &Envelope| is_proof(e) && e.from == node;
     let [first, _] = [new[1], new[2]].map(|node| world.drop_messages(mute(node)));
     world.leave(new[0]);
     world.run_for(secs(40));
-    // A dropped proof is waited for, for up to a minute.
-    let (leaver, prover) = (new[0], new[1]);
-    let asks = world.record(move |e| {
-        (e.from, e.to) == (leaver, prover)
-            && matches!(e.message.custody(), Some(Request::Prove { .. }))
-    });
-    world.step_until("it asks again", secs(65), |_| asks.count() > 0);
+    wait(&mut world, new[0], new[1]);
     assert!(world.is_member(new[0]) && is_owing(&world, new[0]));
 
     let undecided = world.drop_messages(|e| e.kind == Kind::Consensus);

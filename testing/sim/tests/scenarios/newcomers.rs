@@ -11,8 +11,8 @@ const LEN: usize = 16 << 10;
 const LINK: Bandwidth = Bandwidth { up: 30_000, ..Bandwidth::HOME };
 
 /// Thirty adults with 1,200 chunks, whose owners limit them to the [`LINK`].
-fn thirty(seed: u32) -> (World, Vec<Address>) {
-    let mut setup = Setup::new(seed).one_section(13);
+fn thirty(setup: Setup) -> (World, Vec<Address>) {
+    let mut setup = setup.one_section(13);
     setup.limits.upload = Some(LINK.up);
     (setup.params.spares, setup.params.chunk_kib) = (Params::default().spares, 16);
     let mut world = World::grown(setup, 30);
@@ -30,8 +30,8 @@ fn lose_seven(world: &mut World, chunks: &[Address]) {
 }
 
 /// The [`thirty`], and fifty newcomers. Each has a slow [`LINK`].
-fn crowd(seed: u32) -> (World, Vec<Address>, Vec<HostId>) {
-    let (mut world, chunks) = thirty(seed);
+fn crowd(setup: Setup) -> (World, Vec<Address>, Vec<HostId>) {
+    let (mut world, chunks) = thirty(setup);
     let early = world.drop_messages(|e| e.kind == Kind::Custody);
     let mut newcomers = vec![world.add_node()];
     world.step_until("the oldest is admitted", secs(60), |world| world.is_member(newcomers[0]));
@@ -68,18 +68,24 @@ fn link_time(world: &World, chunks: &[Address], newcomers: &[HostId], links: u64
     secs((keepers.filter(|node| newcomers.contains(node)).count() * LEN) as u64 / links)
 }
 
+/// They take seven quarters of it if they do not serve each other.
+#[test]
+fn fifty_newcomers_are_adults_within_three_halves_of_the_time_that_the_links_need() {
+    let ratio = promote_fifty(first_layout(1));
+    assert!(ratio < 1.5, "{ratio}");
+}
+
 #[test]
 #[ignore = "slow: .ci/run runs it"]
 fn fifty_newcomers_are_adults_within_twice_the_time_that_the_links_need() {
-    let ratios = [1, 2, 3].map(promote_fifty);
+    let ratios = [1, 2, 3].map(Setup::new).map(promote_fifty);
     assert!(ratios.iter().all(|ratio| *ratio < 2.0), "{ratios:?}");
-    // They take seven quarters of it if they do not serve each other. One layout can come close to that.
     assert!(ratios.iter().sum::<f64>() / 3.0 < 1.5, "{ratios:?}");
 }
 
 /// Gives the time of the last promotion, as a multiple of what the links need.
-fn promote_fifty(seed: u32) -> f64 {
-    let (mut world, chunks, newcomers) = crowd(seed);
+fn promote_fifty(setup: Setup) -> f64 {
+    let (mut world, chunks, newcomers) = crowd(setup);
     lose_seven(&mut world, &chunks);
     let repair = world.await_repair();
     let waiting = Vec::from_iter(newcomers.iter().copied().filter(|node| !world.is_adult(*node)));
@@ -97,7 +103,7 @@ fn promote_fifty(seed: u32) -> f64 {
 /// If all advanced in step, the first would be an adult no sooner than the last.
 #[test]
 fn the_oldest_newcomer_is_served_first() {
-    let (mut world, chunks, newcomers) = crowd(2);
+    let (mut world, chunks, newcomers) = crowd(Setup::new(2));
     let took = promotions(&mut world, &chunks, vec![newcomers[0]])[0];
     assert!(took < secs(60), "{took:?}");
 }
@@ -182,7 +188,7 @@ fn newcomers_that_never_finish_cost_no_spares() {
 /// A draft with their joins was once given up before it had reached the other elders, in every round.
 #[test]
 fn fifty_who_ask_to_join_over_slow_links_do_not_keep_the_dead_in() {
-    let (mut world, chunks) = thirty(1);
+    let (mut world, chunks) = thirty(Setup::new(1));
     let old = world.nodes();
     (0..50).for_each(|_| _ = world.add_node());
     world.nodes().into_iter().for_each(|node| world.set_bandwidth(node, LINK));
@@ -196,7 +202,7 @@ fn fifty_who_ask_to_join_over_slow_links_do_not_keep_the_dead_in() {
 /// Half of them offer their chunks and answer no request for one.
 #[test]
 fn newcomers_that_withhold_what_they_offer_keep_no_other_waiting() {
-    let (mut world, chunks) = thirty(4);
+    let (mut world, chunks) = thirty(Setup::new(4));
     let [liars, honest] = [(); 2].map(|()| Vec::from_iter((0..6).map(|_| world.add_node())));
     world.nodes().into_iter().for_each(|node| world.set_bandwidth(node, LINK));
     let asked = liars.clone();

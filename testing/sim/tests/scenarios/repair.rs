@@ -494,8 +494,8 @@ fn an_adult_that_is_alone_in_its_half_gets_chunks_that_only_far_adults_have() {
 
 /// A source goes by a chunk's real length, so small chunks with a weight never fill its window.
 /// Gives the time, and how long the busiest source's link has needed for its part.
-fn repair_full_chunks(seed: u32, link: Bandwidth) -> (Duration, Duration) {
-    let mut setup = Setup::new(seed).one_section(7);
+fn repair_full_chunks(setup: Setup, link: Bandwidth) -> (Duration, Duration) {
+    let mut setup = setup.one_section(7);
     setup.params.spares = 6;
     let mut world = World::grown(setup, 40);
     let chunks = world.stock(400, 1 << 20);
@@ -519,8 +519,10 @@ fn repair_full_chunks(seed: u32, link: Bandwidth) -> (Duration, Duration) {
 /// whether that takes 2 s or 40.
 #[test]
 fn the_order_at_a_source_does_not_slow_the_repair_of_full_chunks() {
+    let (took, _) = repair_full_chunks(first_layout(1), Bandwidth::HOME);
+    assert!(took <= secs(15), "{took:?}");
     for seed in 1..4 {
-        let (took, needed) = repair_full_chunks(seed, Bandwidth::HOME);
+        let (took, needed) = repair_full_chunks(Setup::new(seed), Bandwidth::HOME);
         assert!(took <= needed * 15 / 11, "{took:?}, where the link needs {needed:?}");
     }
 }
@@ -528,6 +530,8 @@ fn the_order_at_a_source_does_not_slow_the_repair_of_full_chunks() {
 /// Without a limit, a source does not know how fast its link is.
 #[test]
 fn the_order_at_a_source_does_not_slow_the_repair_on_links_of_320_mbit() {
-    let (took, _) = repair_full_chunks(1, Bandwidth { up: 40_000_000, down: 40_000_000 });
-    assert!(took <= secs(4), "{took:?}");
+    for setup in [first_layout(1), Setup::new(1)] {
+        let (took, _) = repair_full_chunks(setup, Bandwidth { up: 40_000_000, down: 40_000_000 });
+        assert!(took <= secs(4), "{took:?}");
+    }
 }

@@ -89,11 +89,11 @@ fn repair_is_in_time_on_slow_uplinks_that_would_carry_it_in_two_minutes() {
             }
         }
         if sent.values().all(|copies| copies * (16 << 10) <= 120 * 10_000) {
-            let took = time_to_repair(&mut world, &lost, secs(300));
+            let took = time_to_repair(&mut world, &lost, secs(240));
             late.extend((took > World::REPAIR_TIME).then_some((seed, took)));
         }
     }
-    assert!(late.len() <= 5, "too many are late: {late:?}");
+    assert!(late.len() <= 2, "too many are late: {late:?}");
     assert!(late.is_empty(), "repair is late: {late:?}");
 }
 

@@ -47,12 +47,17 @@ fn starve(world: &mut World, permille: u32) -> Duration {
     busy
 }
 
+/// A section whose nodes have only just joined, and one at rest. In other layouts, the first would still fetch
+/// the entries that its nodes skipped as they joined, each from any member.
+fn fresh_and_rested() -> [World; 2] {
+    let mut rested = one_section(0, 13, NODES);
+    rested.run_for(secs(60));
+    [World::grown(first_layout(0).one_section(13), NODES), rested]
+}
+
 /// Restarts a whole section on that machine. Gives the time to calm, the peers that a node has
 /// talked with, and those of them that it has talked with about chunks.
-fn restart_starved(permille: u32) -> (Duration, usize, usize) {
-    let mut world = one_section(0, 13, NODES);
-    // Until they have fetched the entries that they skipped as they joined, each from any member.
-    world.run_for(secs(60));
+fn restart_starved(mut world: World, permille: u32) -> (Duration, usize, usize) {
     world.stock(1000, 64);
     let (start, sent) = (world.now(), world.record(|e| e.message.response().is_none()));
     world.nodes().into_iter().for_each(|node| world.restart(node));
@@ -70,14 +75,18 @@ fn restart_starved(permille: u32) -> (Duration, usize, usize) {
 
 #[test]
 fn a_section_that_restarts_on_little_processor_time_makes_no_mesh() {
-    let (_, peers, _) = restart_starved(12);
-    assert!(peers < NODES / 3);
+    for world in fresh_and_rested() {
+        let (_, peers, _) = restart_starved(world, 12);
+        assert!(peers < NODES / 3);
+    }
 }
 
 #[test]
 fn suspicions_do_not_spread_through_a_section_that_is_starved_for_minutes() {
-    let (busy, _, custody) = restart_starved(5);
-    assert!(busy < secs(170) && custody < NODES / 3);
+    for world in fresh_and_rested() {
+        let (busy, _, custody) = restart_starved(world, 5);
+        assert!(busy < secs(170) && custody < NODES / 3);
+    }
 }
 
 /// The elders' probes and repeated questions alone once took all of the machine, for good.

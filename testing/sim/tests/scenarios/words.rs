@@ -218,7 +218,11 @@ pub fn is_proof(envelope: &Envelope) -> bool {
 /// A network without spares and with one chunk, whose five holders have been displaced by five
 /// newer ones. Gives the chunk, the old holders, which now have extra copies, and the new.
 pub fn displaced_copies(seed: u32) -> (World, Address, Vec<HostId>, Vec<HostId>) {
-    let mut setup = Setup::new(seed).one_section(7);
+    displaced_copies_in(Setup::new(seed))
+}
+
+pub fn displaced_copies_in(setup: Setup) -> (World, Address, Vec<HostId>, Vec<HostId>) {
+    let mut setup = setup.one_section(7);
     setup.params.spares = 0;
     let mut world = World::grown(setup, 16);
     let chunk = world.stock(1, 1024)[0];
