@@ -40,6 +40,9 @@ Six failures in a row make the verdict, which takes about two minutes. It change
 | Six failures, from six members if there are so many. | A member can lie. With a third of liars, six in a row have odds of 1 in 729, and the next honest answer ends the alarm. |
 | All of the node's public sockets must have failed. | Many homes forward a port for IPv4 and leave IPv6 closed, and a member sees only the one address that it is called from. |
 
+**An independent test** found the plainest case open: a node behind a router, started without `--advertise`. It names only its private address, where its own knock passes, and members refused to knock. Once a member had dialled it through an open flow, it was an elder and "healthy", while `audit` got no answer from it.
+A member that is called from a public address by an adult that names only private ones now reports a failure, and sends no packet. `a_node_behind_a_router_that_names_no_public_address_tells_its_owner` shows it.
+
 **Cost.** A call and 1,200 bytes a minute, and a handshake in ten minutes. The allowance does not count the knocks.
 
 **Limits.** Only the node's own check is left if its router or firewall admits the members and no stranger, if no other adult has protocol 6, or if it names a public socket from which it calls no member.

@@ -16,7 +16,7 @@ use sectionstore_protocol::lookup::Directions;
 use sectionstore_protocol::names::Head;
 use sectionstore_protocol::node::{Boot, Event, Health, Node, Stall, Standing};
 use sectionstore_protocol::release::Outdated;
-use sectionstore_protocol::wire::{Call, Reply, Request, Response};
+use sectionstore_protocol::wire::{Call, Refusal, Reply, Request, Response};
 use sectionstore_protocol::{Address, Notices, Release, Time, codec};
 use sectionstore_store::{Condition, Store, StoreError};
 use tokio::sync::watch;
@@ -28,7 +28,7 @@ use crate::capacity::Ceiling;
 use crate::controls::Controls;
 use crate::disk::{Disk, blocking};
 use crate::errands::Runner;
-use crate::knocks::Knocker;
+use crate::knocks::{Knocker, hidden_socket};
 use crate::port_check::PortCheck;
 use crate::sockets::{bind, listen, reach};
 use crate::status::{self, Rest, Status, Traffic};
@@ -316,6 +316,11 @@ impl<T: Tap> Driver<T> {
 
     fn knock(&mut self, id: RequestId, asker: &Origin) {
         let socket = self.node.socket_to_knock_at(asker);
+        if socket == Err(Refusal::Nonsense)
+            && let Some(socket) = hidden_socket(asker, &self.node.knockers())
+        {
+            return self.reply(id, Response::Knocked { socket, is_answered: false });
+        }
         if let Err(refusal) = socket.and_then(|socket| self.knocker.start(id, asker.key, socket)) {
             self.reply(id, Response::Refused(refusal));
         }

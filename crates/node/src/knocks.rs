@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use sectionstore_protocol::contact::is_public;
-use sectionstore_protocol::io::RequestId;
+use sectionstore_protocol::contact;
+use sectionstore_protocol::io::{Origin, RequestId};
 use sectionstore_protocol::wire::{Refusal, Request, Response};
 use sectionstore_protocol::{Peer, PublicKey};
 use tokio::task::JoinSet;
@@ -32,6 +32,21 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 const FAILURES: u32 = 6;
 /// A member whose knocks get through is asked so often before the next, which may take a handshake.
 const ASKS_OF_ONE: usize = 10;
+
+fn is_public(ip: IpAddr) -> bool {
+    match ip.to_canonical() {
+        IpAddr::V4(ip) => contact::is_public(&ip),
+        IpAddr::V6(ip) => !(ip.is_loopback() || ip.is_unique_local() || ip.is_unicast_link_local()),
+    }
+}
+
+/// The first socket of an `asker` among the `adults` who calls from a public address and names only private ones.
+/// It is behind a router, and no stranger can know where to dial it. That takes no knock.
+pub fn hidden_socket(asker: &Origin, adults: &[Peer]) -> Option<SocketAddr> {
+    let named = &adults.iter().find(|adult| adult.key == asker.key)?.reach.sockets;
+    let is_hidden = is_public(asker.ip?) && !named.iter().any(|socket| is_public(socket.ip()));
+    named.first().copied().filter(|_| is_hidden)
+}
 
 /// The knocks that a node makes for others.
 #[derive(Debug, Default)]
@@ -113,13 +128,8 @@ impl MembersKnocks {
     /// and leave IPv6 closed.
     pub fn is_closed(&self, sockets: &[SocketAddr]) -> bool {
         let is_closed = |socket: &SocketAddr| self.failures.get(socket) >= Some(&FAILURES);
-        let is_public = |socket: &&SocketAddr| match socket.ip() {
-            IpAddr::V4(ip) => is_public(&ip),
-            IpAddr::V6(ip) => {
-                !(ip.is_loopback() || ip.is_unique_local() || ip.is_unicast_link_local())
-            }
-        };
-        sockets.iter().any(is_closed) && sockets.iter().filter(is_public).all(is_closed)
+        sockets.iter().any(is_closed)
+            && sockets.iter().filter(|socket| is_public(socket.ip())).all(is_closed)
     }
 
     fn count(&mut self, response: Option<Response>) {
@@ -141,6 +151,8 @@ impl MembersKnocks {
 
 #[cfg(test)]
 mod tests {
+    use sectionstore_protocol::Reach;
+
     use super::*;
 
     fn count(knocks: &mut MembersKnocks, socket: SocketAddr, answers: &[bool]) {
@@ -172,6 +184,19 @@ mod tests {
             (MembersKnocks::default(), sockets.map(|it| it.parse().unwrap()));
         count(&mut knocks, sockets[0], &[false; 6]);
         assert_eq!([2, 3].map(|named| knocks.is_closed(&sockets[..named])), [true, false]);
+    }
+
+    #[test]
+    fn only_a_member_that_calls_from_outside_and_names_no_public_socket_is_hidden() {
+        let is_hidden = |from: &str, named: &[&str]| {
+            let sockets = named.iter().map(|socket| socket.parse().unwrap()).collect();
+            let (key, reach) = (PublicKey([1; 32]), Reach { sockets, relay: None }.into());
+            hidden_socket(&Origin { key, ip: from.parse().ok() }, &[Peer { key, reach }]).is_some()
+        };
+        assert!(is_hidden("192.0.2.1", &["192.168.1.2:7000", "[fd00::2]:7000"]));
+        assert!(!is_hidden("192.0.2.1", &["192.168.1.2:7000", "[2001:db8::1]:7000"]));
+        assert!(!is_hidden("::ffff:10.1.0.2", &["10.0.0.2:7000"]));
+        assert!(!is_hidden("127.0.0.1", &["127.0.0.2:7000"]));
     }
 
     #[test]

@@ -6,7 +6,7 @@ use anyhow::Result;
 use rustix::process::Signal;
 use sectionstore_lab::{wait_for, wait_until};
 
-use crate::internet::{Internet, Machine};
+use crate::internet::{Internet, Machine, Nat};
 use crate::shell::Job;
 
 /// Starts a network without relays, whose one node has so much `environment`.
@@ -84,6 +84,26 @@ fn a_port_that_was_closed_before_the_start_is_noticed_within_200_s() -> Result<(
     assert!(!open.contains("is_closed=true"), "the member's own port is open");
     machine.run("nft delete table ip port; sectionstore node vouch --dir founder")?;
     await_a_reader(&machine)
+}
+
+/// Its own knock passes, and the founder has no address to knock at.
+#[test]
+fn a_node_behind_a_router_that_names_no_public_address_tells_its_owner() -> Result<()> {
+    let internet = Internet::new()?;
+    let (server, home) = (internet.server()?, internet.home(Nat::Preserving)?);
+    let founder = found(&server, "")?;
+    home.shell.write("invite", server.run("sectionstore steward invite")?);
+    let node = home.spawn("exec sectionstore node --dir node --invite invite", "log");
+    node.says("standing=Adult")?;
+    let began = Instant::now();
+    while node.count("is_closed=true") == 0 {
+        assert!(began.elapsed() < Duration::from_secs(200), "it passes for open");
+        std::thread::sleep(Duration::from_secs(1));
+    }
+    let status = || home.run("! sectionstore node status --dir node");
+    wait_until("its complaint", || Ok(status()?.contains("name it with --advertise")))?;
+    assert_eq!(founder.count("is_closed=true"), 0, "the founder's port is open");
+    Ok(())
 }
 
 /// The environment for a clock that reads its offset from the file `clock`.
