@@ -980,6 +980,19 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `a_listed_record_spares_although_it_lies_inside_but_adopted_pieces_of_a_file_do_not`, and the script of adopted parts | Pieces no longer spare from the withdrawal of their file's folder either, and are named. The script's case is `parts_that_were_adopted_during_an_upload_are_hidden_with_its_file_and_purged_once_named`. | not yet |
 | `the_stewards_folder_is_synced_after_each_file_that_is_replaced` | One rename fewer, as an offline change of key notes no doubt in `withdrawals.json`. Each must still be synced. | not yet |
 | `no_history_of_takedowns_costs_another_record_a_byte_or_lifts_a_withdrawal` | Stricter: 60 steps and not 40, with undone and forgotten purges, and records that no search finds. | not yet |
+| `a_leaver_needs_four_proofs_…`, `a_read_hedges_past_hung_holders_…`, `assert_leaves_beside`, `restart_starved` | Their set-ups relied on [the luck of a seed](protocol-6.md#what-the-step-showed-of-the-simulator), and now make their case. The limits are the same. | not yet |
+| `the_order_at_a_source_…`, and its twin on faster links, renamed | 15 s where the busiest link needed 11 is now 15/11 of what that link needs, in three layouts. | not yet |
+| `fifty_newcomers_are_adults_…` | The limit of 3/2 is now for the mean of three layouts, and each must be under 2. **Laxer for one layout.** | not yet |
+| Two of `s26_…`, `repair_is_in_time_after_eight_neighbours_…` | Their nodes stop at protocol 5, which keeps their runs as they were. **The first two fail in the new layouts,** and one has a twin that is expected to fail. | not yet |
+| `a_re_founding_gives_no_number_a_second_time`, `owners_hear_…_after_a_second_re_founding_too`, `a_version_skips_only_the_numbers_…` | A new name in a re-founded section now skips, and an order no longer takes a list of names. | not yet |
+| Three tests of messages for a peer of protocol 4, and the relay's guest of 0.3.0 | That protocol is no longer spoken. `a_stopped_network_of_0_3_0_opens_in_place` has what it stored. | not yet |
+| `nor_is_one_that_was_dated_just_before_a_quick_start`, `a_port_that_was_closed_before_the_start_…` | Expected failures of units that no longer decide. Each now passes on real processes, the first as `an_edit_does_not_undo_a_version_that_was_dated_before_…`. Two rows of the test of bases went, whose case `Start::base` answers before it reads a date. | not yet |
+| `a_purge_spares_an_unlisted_record_whose_top_page_is_away_without_a_trace` | No search can pass it. Two tests replace it, in memory and on nodes: the record stops `--forget`, and an undo mends it. | An independent test: holds. The one on nodes also shows that the purge still takes the file. |
+| The four tests in `purges/stolen.rs`, and those of `--with-earlier-states` and `--stolen-since` elsewhere | The options are gone. The same histories now name versions and links, and expect the same files to stay. The test of a slow clock, and two of dated pages, no longer apply. `a_purge_with_earlier_states_spares_what_those_have_at_other_paths_in_the_folder` is gone, as a range covers all that its versions have under the path. | An independent test: as strict. Only tests of removed options went. |
+| Ten tests of doubted folders in `purges/old_copies.rs`, and the end of `a_link_that_was_spared_in_gathering_stays_spared_if_that_file_is_dropped` | They expected a backup to refuse, lest it purge a spared record. Their successors let it purge with `--no-copy`, and expect that record to be whole. | An independent test: stricter for links that this release has spared. A link that only a purge of 0.4.0 has spared no longer stops a purge, and has no successor. That is the limit "purge", and the copy keeps it. |
+| `a_listed_record_spares_although_it_lies_inside_but_adopted_pieces_of_a_file_do_not`, and the script of adopted parts | Pieces no longer spare from the withdrawal of their file's folder either, and are named. The script's case is `parts_that_were_adopted_during_an_upload_are_hidden_with_its_file_and_purged_once_named`. | An independent test: as strict. More is hidden, and no more is purged. |
+| `the_stewards_folder_is_synced_after_each_file_that_is_replaced` | One rename fewer, as an offline change of key notes no doubt in `withdrawals.json`. Each must still be synced. | An independent test: as strict. |
+| `no_history_of_takedowns_costs_another_record_a_byte_or_lifts_a_withdrawal` | Stricter: 60 steps and not 40, with undone and forgotten purges, and records that no search finds. | An independent test: stricter. |
 | The gateway's `tests/resuming.rs`, and `rclone_cannot_resume_a_file_that_has_lately_been_replaced` | They tested what was remembered of each address. Their successors test the one rule for four programs, and against a model. Each part that was refused still is, and no `HEAD` lifts a refusal. A withdrawn version's refusal was an expected failure, and is now asserted as the rule. | not yet |
 | `a_download_without_a_number_is_resumed_without_a_validator`, `downloads_are_offered_by_number_and_wget_is_sent_there` | The first is still expected to fail, but only over a day after the correction. wget is no longer redirected, as its resume is refused. | not yet |
 | The gateway's tests of rclone's dots, lengths, types and dates, its line in `a_folder_of_100_000_files…`, and `a_mirror_under_another_user_agent…` | rclone's HTTP backend is refused, which a test asserts. The system tests of mirrors and the scenario `mirrored` run rclone through S3 with read-only keys, and compare the same trees. | not yet |

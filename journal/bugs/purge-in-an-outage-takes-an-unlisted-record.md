@@ -22,4 +22,6 @@ There the absent nodes may have had no known chunk to themselves, and the chunks
 
 **Cost.** A small archive that has lost four nodes of a section for good needs `--without-absent-nodes`, also if all their chunks were repaired. Its purges read each section's latest entries.
 
-**What is left.** An outage that is older than those entries, or than the ones that members still give, goes unseen there. So does a top page that has rotted on every disk. `a_purge_spares_an_unlisted_record_whose_top_page_is_away_without_a_trace` is expected to fail.
+**What is left.** An outage that is older than those entries, or than the ones that members still give, goes unseen there. So does a top page that has rotted on every disk. `a_record_that_the_purge_could_not_see_stops_forgetting_and_is_mended_by_an_undo` shows the mistake and its cure.
+
+**An independent test agrees that this cannot be prevented.** With that page on no node, the chunks are exactly those of a network in which the record was never saved, so no search can tell the two apart. To refuse after any departure, however old, would end all purges.

@@ -27,8 +27,9 @@ pub struct Withdrawal {
     /// Whether this command was given it as `NAME/path`. A version that comes meanwhile then spares nothing there.
     #[serde(skip)]
     pub is_of_newest: bool,
-    /// Whether it has only ever been given as `NAME@VERSION/path`.
-    #[serde(default)]
+    /// Whether it has only ever been given as `NAME@VERSION/path`. Releases up to 0.5.0 have not noted that, so
+    /// their withdrawals name no other version.
+    #[serde(default = "in_doubt")]
     pub is_of_one_version: bool,
     /// Where releases up to 0.4.0 have kept the links that are spared.
     #[serde(default, skip_serializing)]
@@ -67,6 +68,10 @@ pub struct Withdrawal {
     /// When it was last signed, until a purge has waited for it to be known. No rule goes by the time itself.
     #[serde(default)]
     pub signed_at: Option<SystemTime>,
+}
+
+fn in_doubt() -> bool {
+    true
 }
 
 impl Withdrawal {

@@ -251,14 +251,17 @@ impl ReplaceKey {
     ) -> Result<()> {
         // Only the steward can tell whether what this folder lacks is a thief's, or the folder is old.
         let own = steward.notices.clone();
+        steward.take_roots(theirs);
         // A damaged record must not hold up the cure for a theft.
-        let mut record = Withdrawals::load(&steward.dir).ok();
+        let record = Withdrawals::load(&steward.dir).ok();
+        let mut record = record.map(|it| it.without_unsigned_purges(&steward.notices));
         let mut withdrawn =
             self.take_down.settle(record.as_mut().unwrap_or(&mut <_>::default()), &own, theirs)?;
-        if self.announcement.overrule {
-            withdrawn.extend(theirs.items(theirs.withdrawn()));
-        }
-        steward.take_roots(theirs);
+        // What this folder has purged, and another has put back, is this folder's withdrawal too.
+        let is_kept = |chunk: &&_| {
+            self.announcement.overrule || own.contains(&own.root().purged, chunk) == Some(true)
+        };
+        withdrawn.extend(theirs.items(theirs.withdrawn()).filter(is_kept));
         name_next_steward(steward, root, next, &own, kept, List::new(withdrawn))?;
         let (Steward { notices, network, key, .. }, revision) =
             (&mut *steward, Withdrawals::revision_over(&own, theirs));
@@ -266,8 +269,10 @@ impl ReplaceKey {
             notices.amend_steward(network, &key.secret, |notice| notice.revision = revision)?;
         }
         sign_revocations(steward, Vec::from_iter(self.revoked(&own, theirs)))?;
-        let [of_theirs, of_own] =
+        let [of_theirs, mut of_own] =
             [theirs, &own].map(|old| Undone::by(&steward.notices, old, &steward.network));
+        // Only the root's later notice can have undone a purge of this folder's.
+        of_own.purge = false;
         // The steward has just said which of the folder's own withdrawals end.
         let undone = [of_theirs, of_own.but_for_chunks()];
         if let Some(lifted) = undone.iter().find_map(Undone::lifted) {

@@ -20,7 +20,7 @@ use sectionstore_client::cover::Place;
 use sectionstore_client::{ChunkSource, Client, text};
 use sectionstore_os::durable;
 use sectionstore_protocol::chunk::Chunk;
-use sectionstore_protocol::notice::Piece;
+use sectionstore_protocol::notice::{Piece, Takedowns};
 use sectionstore_protocol::{Address, Grant, Network};
 use sectionstore_steward::copies::{Index, Purge};
 use sectionstore_store::{Remains, chunk_file_tail, free_bytes};
@@ -271,6 +271,24 @@ impl CopyFolder {
     fn file(&self, chunk: &Address) -> PathBuf {
         self.dir.join(CHUNKS).join(chunk.to_string())
     }
+}
+
+/// The warnings for chunks of these `purges`' withdrawals that another purge has taken, as one into another folder.
+pub fn lacking(purges: &[Purge], all: &Withdrawals, takedowns: &Takedowns) -> Vec<String> {
+    let warn = |Purge { withdrawal, .. }: &Purge| {
+        let known = all.all.iter().filter(|it| it.is_same(withdrawal)).chain([withdrawal]);
+        let mut rest = BTreeSet::from_iter(known.flat_map(|it| &it.purged));
+        rest.retain(|it| takedowns.is_purged(it) && !purges.iter().any(|p| p.chunks.contains(it)));
+        (!rest.is_empty()).then(|| {
+            format!(
+                "this copy lacks {} of withdrawal {}, which another purge has taken. If that has made a copy, \
+                 run this again with its folder or number.",
+                count(rest.len(), "chunk"),
+                withdrawal.number
+            )
+        })
+    };
+    purges.iter().filter_map(warn).collect()
 }
 
 /// Names the copies that the steward's folder `dir` leads to. Staff may hold them only for a time.

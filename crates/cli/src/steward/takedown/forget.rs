@@ -13,6 +13,7 @@ use sectionstore_protocol::notice::Takedowns;
 use sectionstore_steward::copies;
 use serde_json::json;
 
+use super::copy::lacking;
 use super::purge::Purge;
 use super::search::give_up_flags;
 use super::withdrawals::Withdrawals;
@@ -55,7 +56,9 @@ pub async fn run(
         text.push(format!("This deletes the copy of withdrawal {number} ({what}), {rest}."));
         shown.push(json!({ "number": number, "what": what, "chunks": last }));
     }
-    console.report(&json!({ "forgotten": shown }), text.join("\n"))?;
+    let warnings = lacking(&purges, &withdrawals, &takedowns);
+    text.extend(warnings.iter().map(|warning| format!("Careful: {warning}")));
+    console.report(&json!({ "forgotten": shown, "warnings": warnings }), text.join("\n"))?;
     console::confirm(args.common.yes, "this cannot be undone").await?;
     args.store_spares(client).await?;
     let others = copy.forget(&args.numbers)?;

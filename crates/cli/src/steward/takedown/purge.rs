@@ -19,7 +19,7 @@ use sectionstore_steward::named::{Named, Versions};
 use sectionstore_steward::withdrawal::leave_what_others_need;
 use serde_json::json;
 
-use super::copy::{CopyFlags, CopyFolder};
+use super::copy::{CopyFlags, CopyFolder, remind};
 use super::savers::{leave_what_others_saved, note_savers};
 use super::search::{Search, give_up_flags};
 use super::withdraw::kept_by_records;
@@ -45,6 +45,8 @@ const MOST_SHARED: usize = 200_000;
 /// No search can rule this out, as such a record leaves no trace.
 const INSIDE: &str = "If 0.3.0 or the library has also saved a part of this as a record of its own, that goes too, \
                       unless you give its link with --spare.";
+/// Each withdrawal is shown with a version's number, however it was given.
+const UNCHANGED: &str = "What was withdrawn as NAME/path also goes from each other version that has the very same there.";
 const FOR_GOOD: &str =
     "without a copy this cannot be undone, and the same bytes can never be saved again";
 const COPIED: &str = "nodes will delete this, and only the copy can bring it back";
@@ -165,6 +167,9 @@ impl Purge {
                  To delete it for good: {program} steward purge --forget {numbers}",
                 quoted(&copy)
             ));
+        } else {
+            // An earlier purge may have copied what staff may not hold.
+            remind(dir, &withdrawals)?;
         }
         Ok(())
     }
@@ -366,6 +371,11 @@ fn report(
                 chunks,
             });
         }
+    }
+    let is_wide =
+        |it: &Place| matches!(it, Place::Unchanged(_, all, ..) if all.start() != all.end());
+    if !new.is_empty() && sparing.named.iter().flatten().any(is_wide) {
+        text.push(UNCHANGED.into());
     }
     warnings.extend(kept_by_guesses(&found.guessed));
     if found.pieces > 0 && !goes.is_empty() {

@@ -20,7 +20,7 @@ use sectionstore_protocol::{Address, Notices};
 use serde_json::json;
 use tokio::time::sleep;
 
-use super::copy::CopyFolder;
+use super::copy::{CopyFolder, lacking};
 use super::purge::{Purge, ensure_newest, purged_so_far};
 use super::withdrawals::Withdrawals;
 use crate::console::{self, Console, count, note, program, quoted};
@@ -58,6 +58,7 @@ pub async fn run(
         all.partition(|it| purged.contains(it) || takedowns.of(it).is_some());
     wanted.extend(client.sift(served, Duration::MAX).await.unread);
     let back = copy.sound(wanted.iter().copied()).await;
+    let warnings = lacking(&purges, &withdrawals, &takedowns);
     let (mut text, mut shown, mut returning) = (Vec::new(), Vec::new(), Vec::new());
     for purge in &purges {
         let chunks = &purge.chunks & &back;
@@ -77,7 +78,8 @@ pub async fn run(
         ));
         shown.push(json!({ "number": number, "what": what, "chunks": chunks }));
     }
-    console.report(&json!({ "undone": shown }), text.join("\n"))?;
+    text.extend(warnings.iter().map(|warning| format!("Careful: {warning}")));
+    console.report(&json!({ "undone": shown, "warnings": warnings }), text.join("\n"))?;
     if !back.is_empty() {
         console::confirm(args.common.yes || args.root.are_apart(), "nodes will hold this again")
             .await?;
@@ -107,8 +109,9 @@ pub async fn run(
         quoted(&copy.dir)
     );
     let (program, numbers) = (program(), args.typed_numbers());
+    let what = if warnings.is_empty() { "it" } else { "only a part of it" };
     note(format_args!(
-        "The nodes have it again.\nTo give it to readers: {program} steward withdraw --undo NUMBER\n\
+        "The nodes have {what} again.\nTo give it to readers: {program} steward withdraw --undo NUMBER\n\
          To delete the copy: {program} steward purge --forget {numbers}"
     ));
     Ok(())

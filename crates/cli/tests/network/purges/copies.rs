@@ -243,3 +243,55 @@ fn forgetting_names_the_copy_of_an_undone_purge_that_has_the_same_chunks() -> Re
     assert!(!archive.shell.path("steward.purged").exists());
     Ok(())
 }
+
+/// The first copy lies in a safe, so the second purge makes another.
+#[test]
+fn an_undo_and_forgetting_tell_of_the_part_that_another_folder_has() -> Result<()> {
+    let archive = Archive::new(&["letters"])?;
+    archive.scan("box/first", 3000)?;
+    archive.add("letters", "box")?;
+    let archive = archive.with_a_withdrawn_box()?;
+    let shell = &archive.shell;
+    let purge = |line| shell.script(&format!("sectionstore steward purge 1 {line} --yes 2>&1"));
+    archive.steward("purge 1")?;
+    shell.script("mv steward.purged safe")?;
+    archive.steward("purge 1 --versions 1..")?;
+    let said = purge("--forget --copy safe")?;
+    assert!(said.contains("this copy lacks 1 chunk "), "{said}");
+    let said = purge("--undo")?;
+    assert!(said.contains("this copy lacks 12 chunks") && said.contains("only a part"), "{said}");
+    Ok(())
+}
+
+#[test]
+fn a_purge_without_a_copy_names_the_copy_that_an_earlier_one_has_made() -> Result<()> {
+    let archive = Archive::new(&["letters"])?.with_a_withdrawn_box()?;
+    archive.steward("purge 1")?;
+    archive.steward("purge --undo 1")?;
+    let said = archive.shell.script("sectionstore steward purge 1 --no-copy --yes 2>&1")?;
+    assert!(said.contains("until `steward purge --forget 1`"), "{said}");
+    Ok(())
+}
+
+#[test]
+fn a_backup_replaces_the_stewards_key_although_its_purge_has_been_undone_since() -> Result<()> {
+    for is_given_back in [false, true] {
+        let archive = Archive::new(&["letters"])?.with_a_withdrawn_box()?;
+        archive.steward("purge 1")?;
+        // This takes the purged chunks off the steward's list.
+        archive.steward("withdraw --again")?;
+        archive.shell.script("cp -aL steward later")?;
+        archive.steward("purge --undo 1")?;
+        let replace = "replace-key steward --lift --dir later";
+        if is_given_back {
+            archive.steward("withdraw --undo 1")?;
+            let said = archive.steward(replace).unwrap_err().to_string();
+            assert!(said.contains("Undone in the network: withdrawal 1 "), "{said}");
+        }
+        archive.steward(&format!("{replace} --take-down all"))?;
+        archive.refuses_the_box();
+        archive.steward("withdraw --undo 1 --dir later")?;
+        archive.has_the_box()?;
+    }
+    Ok(())
+}

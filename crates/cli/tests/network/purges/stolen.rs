@@ -121,3 +121,22 @@ fn a_link_is_purged_from_no_version_and_no_other_record_until_those_are_named() 
     assert_eq!(archive.purge(1, "--links links --versions letters@1")?.len(), 1);
     Ok(())
 }
+
+/// 0.5.0 has not noted whether a path was given with its version's number.
+#[test]
+fn a_withdrawal_of_an_earlier_release_names_only_its_own_version() -> Result<()> {
+    let archive = Archive::new(&["letters"])?;
+    for folder in ["box", "other"] {
+        archive.scan(&format!("{folder}/deed"), 3000)?;
+        archive.add("letters", folder)?;
+    }
+    archive.steward("withdraw letters@1/box letters/other")?;
+    let said = archive.steward("purge 2")?;
+    assert!(said.contains("each other version that has the very same"), "{said}");
+    archive.shell.script("sed -i s/is_of_one_version/unknown/g steward/withdrawals.json")?;
+    assert!(archive.steward("purge 1")?.contains("--versions letters@A..B"));
+    assert_eq!(archive.are_purged(1, ["box/deed"]), [false]);
+    archive.steward("purge 1 --versions 1..")?;
+    assert_eq!(archive.are_purged(1, ["box/deed"]), [true]);
+    Ok(())
+}
