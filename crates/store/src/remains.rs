@@ -165,8 +165,8 @@ impl Remains {
 
     /// The notices that lie beside the chunks. A node of 0.6.0 or later has them once anything is taken down.
     pub fn takedowns(&self) -> Option<Recollection> {
-        let (genesis, notices) = takedowns::read(&self.dir)?;
-        Some(Recollection { network: Some(Network::new(genesis).ok()?), notices, ..<_>::default() })
+        let (network, notices) = takedowns::read(&self.dir)?;
+        Some(Recollection { network: Some(network), notices, ..<_>::default() })
     }
 }
 

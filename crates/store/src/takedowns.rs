@@ -14,9 +14,14 @@ use crate::files;
 
 pub const FILE: &str = "notices";
 
-/// The network and the notices that the node's folder `dir` names. Nothing is verified.
-pub fn read(dir: &Path) -> Option<(Genesis, Notices)> {
-    codec::decode(&fs::read(dir.join("chunks").join(FILE)).ok()?).ok()
+/// The network that the node's folder `dir` names, and those of the notices there that it has signed.
+pub fn read(dir: &Path) -> Option<(Network, Notices)> {
+    let (genesis, notices): (Genesis, Notices) =
+        codec::decode(&fs::read(dir.join("chunks").join(FILE)).ok()?).ok()?;
+    let network = Network::new(genesis).ok()?;
+    let signed = Notices::newest(&network, [&notices]);
+    // A rotten genesis looks like another network's, but that one has signed nothing.
+    (signed != Notices::default()).then_some((network, signed))
 }
 
 /// Brings the file in `dir` up to the node's `notices`, once their lists are whole.
@@ -25,7 +30,8 @@ pub fn keep(dir: &Path, network: &Network, notices: &Notices) -> io::Result<()> 
     let newest = Notices::newest(network, kept.iter().chain([notices]));
     let mut takedowns = Takedowns::default();
     takedowns.follow(&newest);
-    let is_news = kept.map_or(!takedowns.is_empty(), |kept| kept.brief() != newest.brief());
+    let is_behind = |kept: Notices| kept.brief() != newest.brief() || !kept.has_takedown_lists();
+    let is_news = kept.map_or(!takedowns.is_empty(), is_behind);
     if !is_news || !newest.has_takedown_lists() {
         return Ok(());
     }

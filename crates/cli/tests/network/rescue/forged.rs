@@ -234,3 +234,25 @@ fn a_node_that_is_set_up_anew_among_its_chunks_keeps_their_takedowns() -> Result
     assert_eq!(race.text("out/deed"), None);
     Ok(())
 }
+
+#[test]
+fn a_rotten_file_of_notices_stops_no_rescue_and_its_node_writes_it_again() -> Result<()> {
+    let race = Race::new();
+    race.folder("node", WINNER, &race.withdrawing(WINNER))?;
+    let file = race.shell.path("node/chunks/notices");
+    let whole = std::fs::read(&file)?;
+    for at in (0..whole.len()).step_by(24) {
+        let mut rotten = whole.clone();
+        rotten[at] ^= 1;
+        std::fs::write(&file, rotten)?;
+        race.shell.run(&format!("rescue node -o {at}"))?;
+        assert_eq!(race.text(&format!("{at}/deed")), None, "byte {at}");
+
+        Store::open(&race.shell.path("node"), None)?.journal.load()?;
+        race.shell.script("rm -rf bare; mkdir bare; cp -r node/chunks bare")?;
+        // Without a journal, the rivals make it fail.
+        race.cannot_decide("bare", "deed@1")?;
+        race.shell.script(&format!("! grep -rqF '{WINNER}' out && rm -r out"))?;
+    }
+    Ok(())
+}
