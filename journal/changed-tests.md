@@ -946,6 +946,11 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `an_unlisted_file_of_three_chunks_is_rescued_whole_without_its_link`, `a_folder_without_its_journal_gives_no_withdrawn_file` | Expected failures on a folder of 0.3.0, which lacks the facts. Each is now a passing test of a folder that today's library and nodes have left. | not yet |
 | `one_journal_does_not_outvote_two_on_which_version_has_won`, `journals_that_are_evenly_split_fail_the_rescue_until_another_is_given` | Their journals now have certified states, as others no longer count. The demands are the same, and forged journals have two stricter tests. | not yet |
 | `a_name_comes_back_with_its_earlier_files_and_without_what_is_withdrawn` | The names of 9196d54 must now be reported as unproved. Their files are compared as before. | not yet |
+| `a_thief_of_the_stock_cannot_vote_as_a_volunteer_who_enrols_later`, `a_copy_from_before_the_first_start_gives_no_key_of_a_node_that_its_section_has_forgotten` | Both were expected failures that looked for a node's key in the desk's halves, which no longer make one. `a_copy_of_the_stock_has_no_volunteers_key_and_a_displaced_volunteer_gets_a_new_invite` joins two real nodes from two copies of one stock. | As strict. It also pins what is left: the second node takes a sleeper's address. |
+| `nor_does_one_of_a_program_that_leaves_out_the_check` | An expected failure. `no_version_names_a_purged_chunk` now demands the refusal of `save_version` too, for all three edits. | As strict for the library. `crafted::publish` still shows that a changed program can leave out the check. |
+| `an_unlisted_file_of_three_chunks_is_rescued_whole_without_its_link`, `a_folder_without_its_journal_gives_no_withdrawn_file` | Expected failures on a folder of 0.3.0, which lacks the facts. Each is now a passing test of a folder that today's library and nodes have left. | As strict. `a_folder_without_its_journal_gives_all_and_says_what_it_cannot_know` still pins what an old folder gives. |
+| `one_journal_does_not_outvote_two_on_which_version_has_won`, `journals_that_are_evenly_split_fail_the_rescue_until_another_is_given` | Their journals now have certified states, as others no longer count. The demands are the same, and forged journals have two stricter tests. | As strict. |
+| `a_name_comes_back_with_its_earlier_files_and_without_what_is_withdrawn` | The names of 9196d54 must now be reported as unproved. Their files are compared as before. | Weaker only as the new rule demands. The files that 0.5.0 and 0.6.0 rescue from that folder are the same. |
 | `a_new_key_in_a_backup_leaves_an_undone_withdrawal_undone` (expected failure) | Now `a_new_key_in_a_backup_takes_down_only_the_undone_withdrawals_that_it_is_told_to`, which passes, with each kind of answer. | not yet |
 | four tests of undos in `purges/old_copies.rs` | They expected the warning "This takes that down again". They now expect a refusal that names the same withdrawals, and then give `--take-down`. What ends up withdrawn is checked as before. | not yet |
 | `rebuild-takes-a-grants-name.py`, `rebuild-keeps-the-adopters-grant.py` | Now `a_rebuild_keeps_only_the_grants_that_staff_name_or_show_and_each_with_its_name` and `a_rebuilt_folder_ends_the_adopters_grant_and_withdraws_an_adopted_file`. `the_root_key_and_a_ticket_make_a_lost_folder_again` now shows the grant that it goes on to use. | not yet |

@@ -20,3 +20,5 @@ Readers get an error for that file and never wrong bytes, and no other record is
 
 **Bookmarks by default.** The library's records were also the last that had neither a listing nor a bookmark. We had planned a new `Client::save`, and to rename `put` to `draft`. Every program would then have stopped compiling.
 Now `put` itself leaves the bookmark, so an unchanged program is safe, and `Publisher::draft` opts out. It costs a millisecond of hashing and one small write for each link.
+
+**Checked.** [An independent test](../checks/0.6.0-desk.md) finds that the argument holds: a purge can follow any check, so readers must cope anyway. A bookmark costs a small save a second round trip, 30 ms for 15 on a busy machine.

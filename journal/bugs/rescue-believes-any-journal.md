@@ -60,3 +60,6 @@ Each case has two histories that leave the same bytes in the folders, and need d
 | three chunks that no register or bookmark names | [one file, another, or three](../rescue.md#why-no-fix-can-join-an-unlisted-files-pieces) | |
 
 `rescue` names a later signed version in the first case, and says what it cannot know in the second and third. To write nothing there would lose the archive in the very disaster that the command is for.
+
+**Checked.** [An independent test](../checks/0.6.0-desk.md) finds that all four hold, and they are among the limits. It also found that one rotten bit in the genesis of `chunks/notices` made `rescue` refuse all folders, as of two networks, and that no node mended the file.
+The file now counts only as far as its own network has signed it (`a_rotten_file_of_notices_stops_no_rescue_and_its_node_writes_it_again`).

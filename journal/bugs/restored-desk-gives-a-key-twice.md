@@ -26,3 +26,5 @@ Sections remember only 32 generations, so such a copy could still give a key twi
 - **A stolen stock or a restored image can still use an invite that is in use,** and so take a sleeper's address. An image is byte for byte the desk as it was, so it does whatever that desk could. Only the network could refuse the second node, by remembering each address's key for good: millions a year, in states of 376 KB. The thief gains no seat that the stock did not give it anyway, and the sleeper gets a new invite.
 - **One visitor with many addresses** sends exactly the requests of many visitors. Only `--approval` adds a fact that tells them apart.
 - **A stock that 0.5.0 has drawn** has its nodes' keys, as the steward has signed them in. Those nodes keep that weakness until they take a new invite.
+
+**Checked.** [An independent test](../checks/0.6.0-desk.md) finds that all three hold: neither the desk nor the network has a fact that tells the cases apart. They are among the limits.
