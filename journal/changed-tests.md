@@ -938,6 +938,8 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | test | change, and why it is as strict or no longer applies | checked by an independent reading |
 |---|---|---|
 | `default_storm` | Its 50 nodes seated 31 elders. It now has 70, and fails unless 43 are seated before the storm. The faults, their times and the load are the same. | Stricter. The faults' flags and the seed are the same, and the seats are asserted. By reading only. |
+| `a_laptop_that_slept_for_a_day_…` | It could take the status from before the sleep for that of the return, as the log is written first. It now waits for a status in which the node is a member after its removal. No limit or assertion has changed. | not yet |
+| `default_storm` | Its 50 nodes seated 31 elders. It now has 70, and fails unless 43 are seated before the storm. The faults, their times and the load are the same. | not yet |
 | The simulator's judge of deletions, as 0.5.0 changed it | No change. It takes another section's stamp for a proof of a chunk that is taken down. | Sound. A stamp counts only if the prover's disk really had a sound copy, the asker is outside that section, and its own lists name the chunk. So five true copies are still demanded, and a liar's stamp without the bytes is still caught. |
 | `a_hit_leads_to_its_own_scan_or_else_to_the_text` | Two cases now demand the text and not an image: `Bilder/1.jpg`, which nothing tells from an unrelated `photos/1.jpg`, and `scans/1.png` while `covers/1.jpg` is there too. Three cases are new. | not yet |
 | `a_hit_leads_to_its_own_scan_or_else_to_the_text` | Two cases now demand the text and not an image: `Bilder/1.jpg`, which nothing tells from an unrelated `photos/1.jpg`, and `scans/1.png` while `covers/1.jpg` is there too. Three cases are new. | As strict: each case still demands one exact page, and the two that changed now demand what the rule says. No case has gone. |

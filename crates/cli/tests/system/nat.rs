@@ -6,6 +6,7 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
 use sectionstore_lab::{wait_for, wait_until};
+use serde_json::Value;
 
 use crate::internet::Nat;
 use crate::village::{FILE_BYTES, Host, Load, Village};
@@ -154,10 +155,10 @@ fn a_laptop_that_slept_for_a_day_rejoins_from_another_home() -> Result<()> {
     village.under_load(|village, load| {
         let before = laptop.await_adult()?;
         laptop.job.signal(Signal::STOP)?;
-        wait_for("its removal", || {
+        let removed_by = wait_for("its removal", || {
             let map = village.founder.machine.run("sectionstore status --json --ticket ticket")?;
             ensure!(!map.contains(before["address"].as_str().unwrap()));
-            Ok(())
+            Ok(serde_json::from_str::<Value>(&map)?["sections"][0]["generation"].as_u64().unwrap())
         })?;
         // The only node that its invite is sure to name leaves, and others come.
         village.dismiss_founder()?;
@@ -168,6 +169,11 @@ fn a_laptop_that_slept_for_a_day_rejoins_from_another_home() -> Result<()> {
         laptop.job.signal(Signal::CONT)?;
         let woken = Instant::now();
         wait_until("it to notice", || Ok(laptop.job.count("standing=Joining") > 1))?;
+        // Its status is written after its log, and may still be that of before its sleep.
+        wait_until("its return", || {
+            let status = laptop.status()?;
+            Ok(status["generation"].as_u64() >= Some(removed_by) && status["zone"].is_string())
+        })?;
         assert_eq!(laptop.await_adult()?["address"], before["address"]);
         println!("it was an adult again after {:.1?}", woken.elapsed());
         let tomorrow = laptop.machine.run("date -u +%FT -d '1 day 1 second'")?;
