@@ -231,7 +231,7 @@ impl Client {
     ///
     /// Each link that it gives has a bookmark, so takedowns of other records spare it. Use [`Publisher::draft`] for
     /// what is to go into a version.
-    pub fn publisher(&self, grant: Grant) -> Result<Publisher, Error> {
+    pub fn record_publisher(&self, grant: Grant) -> Result<Publisher, Error> {
         if !grant.verify(&self.network) {
             return Err(Error::ForeignGrant);
         }

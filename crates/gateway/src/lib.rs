@@ -82,7 +82,7 @@ pub async fn serve(
 ) -> Result<(), Error> {
     let uploader = match &config.uploads {
         Some(Uploads { token, grant, notes }) => {
-            let publisher = client.publisher(grant.clone())?.draft();
+            let publisher = client.record_publisher(grant.clone())?.draft();
             Some(Uploader::new(publisher, token, config.buffer_mib).noting(notes.clone()))
         }
         None => None,

@@ -55,7 +55,7 @@ pub struct Publishing {
 impl Publishing {
     pub async fn publisher(&self, client: &Client, grant: Grant) -> Result<Publisher> {
         let tell = |wait| console::above_progress(|| note(wait));
-        let (publisher, began) = (client.publisher(grant)?.draft(), Instant::now());
+        let (publisher, began) = (client.record_publisher(grant)?.draft(), Instant::now());
         let client = patient(client, Duration::from_secs(self.patience));
         let takedowns = loop {
             match client.fresh_takedowns().await {
@@ -107,7 +107,7 @@ impl Publishing {
             let head = client.standing(name).await?.head;
             if let Some(head) = &head {
                 // Even if it has been given up as lost, or the name would stay closed.
-                client.read_or_mend((name, head), &client.publisher(grant.clone())?).await?;
+                client.read_or_mend((name, head), &client.record_publisher(grant.clone())?).await?;
             }
             let base = kept.or(start.base(client, name, head).await?);
             let change = prepare(client, &publisher).await?;

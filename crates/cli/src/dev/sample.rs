@@ -60,7 +60,7 @@ pub async fn save(home: &NetworkDir) -> Result<()> {
 
 async fn publish(client: &Client, grant: &Grant, folder: &Path) -> Result<()> {
     // Small disks take a grant's chunks only a few at a time, so one write can wait for over a minute.
-    let publisher = client.publisher(grant.clone())?.draft().with_patience(STALL, note);
+    let publisher = client.record_publisher(grant.clone())?.draft().with_patience(STALL, note);
     let edit = Edit::new(&client.reader(), Some(&publisher.put(folder, |_| {}).await?));
     match client.publish((grant, &publisher), None, &edit).await {
         Ok(_) | Err(sectionstore_client::Error::Overtaken { .. }) => Ok(()),

@@ -11,7 +11,7 @@ pub fn publish(network: &Network, grant: &str, name: &str, link: &Link) -> Resul
         let client = Client::connect(&ticket, None).await?;
         let previous = client.newest(&name.parse::<Name>()?).await?;
         let (publisher, edit) =
-            (client.publisher(grant.clone())?, Edit::new(&client.reader(), Some(link)));
+            (client.record_publisher(grant.clone())?, Edit::new(&client.reader(), Some(link)));
         let saved =
             client.save_version_unchecked((&grant, &publisher), previous.as_ref(), &edit).await?;
         client.decide(saved).await?;

@@ -31,7 +31,7 @@ fn an_edit_does_not_undo_a_version_that_was_dated_before_its_start_and_decided_a
         let client = Client::connect(&ticket, None).await?;
         let previous = client.newest(&"maps".parse::<Name>()?).await?;
         let edit = Edit::new(&client.reader(), Some(&theirs.parse::<Link>()?));
-        let publisher = client.publisher(grant.clone())?;
+        let publisher = client.record_publisher(grant.clone())?;
         let saved = client.save_version((&grant, &publisher), previous.as_ref(), &edit).await?;
         anyhow::Ok((client, saved))
     })?;

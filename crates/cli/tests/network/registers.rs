@@ -130,7 +130,7 @@ fn more_links_than_fit_a_chunk_are_all_listed() -> Result<()> {
     let network = start(&format!("{SMALL} --chunk-kib 1"));
     let grant: Grant = network.dev()?.grant.parse()?;
     let links = with_client(&network, async |client| {
-        let (publisher, mut links) = (client.publisher(grant.clone())?.draft(), Vec::new());
+        let (publisher, mut links) = (client.record_publisher(grant.clone())?.draft(), Vec::new());
         for number in 0..70u8 {
             links.push(publisher.put_stream(&[number][..]).await?);
         }
@@ -153,7 +153,11 @@ fn a_register_of_junk_holds_up_no_audit_or_purge_once_its_grants_work_is_withdra
     with_client(&network, async |client| {
         let no_list = codec::encode(&made_up(3, 100)).into();
         let first = thief.listing(client.network(), None, no_list, 0);
-        client.publisher(thief.clone())?.draft().put_stream(&first.version.encode()[..]).await?;
+        client
+            .record_publisher(thief.clone())?
+            .draft()
+            .put_stream(&first.version.encode()[..])
+            .await?;
         client.decide(first).await?;
         Ok(client.list(&thief, &[made_up(1, 100), made_up(2, 100 << 20)]).await?)
     })?;

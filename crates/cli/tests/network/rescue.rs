@@ -306,7 +306,7 @@ fn a_file_of_three_chunks_that_the_library_has_saved_is_rescued_whole_without_it
     let (shell, grant) = (Shell::of(&network), network.dev()?.grant.parse()?);
     shell.script("head -c 5000 /dev/urandom > short")?;
     let link = crate::registers::with_client(&network, async |client| {
-        Ok(client.publisher(grant)?.put(&shell.path("short"), |_| {}).await?)
+        Ok(client.record_publisher(grant)?.put(&shell.path("short"), |_| {}).await?)
     })?;
     network.run(&["dev", "down", "--dir", &network.dir().to_string_lossy()])?;
     let nodes = network.dir().join("nodes");

@@ -100,7 +100,7 @@ impl Client {
             return Err(Error::NoRegisters);
         }
         // A register that the steward has given up stays so.
-        let mender = self.publisher(grant.clone())?.refusing(self.takedowns().await?);
+        let mender = self.record_publisher(grant.clone())?.refusing(self.takedowns().await?);
         let previous = match section.names.get(&register) {
             Some(head) => match self.read_or_mend((&register, head), &mender).await {
                 Err(Error::Unavailable(_) | Error::TakenDown(_)) => {
@@ -111,7 +111,7 @@ impl Client {
             None => None,
         };
         let (stamped, list) = next_page(self.network(), grant, previous.as_ref(), links, now());
-        self.publisher(grant.clone())?.put_chunks([list, stamped.version.encode()]).await?;
+        self.record_publisher(grant.clone())?.put_chunks([list, stamped.version.encode()]).await?;
         self.decide(stamped).await.map(drop)
     }
 

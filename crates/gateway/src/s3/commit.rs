@@ -85,7 +85,8 @@ impl Writer {
         grant: Grant,
     ) -> Result<(Name, Self), Error> {
         let name = grant.name().ok_or(Error::NamelessGrant)?.clone();
-        let publisher = client.publisher(grant.clone())?.draft().with_patience(PATIENCE, |_| {});
+        let publisher =
+            client.record_publisher(grant.clone())?.draft().with_patience(PATIENCE, |_| {});
         let committer = Committer {
             shared: shared.clone(),
             client: client.clone(),

@@ -114,7 +114,7 @@ impl Large {
         });
         writes.buffer_unordered(WRITES_AT_ONCE).try_for_each(async |_| Ok(())).await?;
         let (edit, publisher) =
-            (Edit::new(&client.reader(), Some(&root)), client.publisher(grant.clone())?);
+            (Edit::new(&client.reader(), Some(&root)), client.record_publisher(grant.clone())?);
         client.publish((&grant, &publisher), newest.as_ref(), &edit).await?;
         client.close().await;
         Ok(root.entries())

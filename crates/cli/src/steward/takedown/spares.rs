@@ -27,7 +27,7 @@ pub async fn bookmark(client: &Client, dir: &Path, withdrawals: &mut Withdrawals
     }
     let grant = adopt::recorded_grant(&Steward::open(dir)?)?;
     for link in missing {
-        let save = async { client.publisher(grant.clone())?.bookmark(&link).await };
+        let save = async { client.record_publisher(grant.clone())?.bookmark(&link).await };
         if !matches!(timeout(PATIENCE, save).await, Ok(Ok(()))) {
             note(format_args!(
                 "warning: the network takes no note of {link} just now, so only this folder spares it, \

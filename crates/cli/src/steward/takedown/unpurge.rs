@@ -87,7 +87,7 @@ pub async fn run(
         withdrawn.extend(withdrawals.withdrawn());
         withdrawn.retain(|chunk| !purged.contains(chunk));
         withdrawn.extend(withdrawals.returning());
-        let publisher = client.publisher(adopt::recorded_grant(&steward)?)?;
+        let publisher = client.record_publisher(adopt::recorded_grant(&steward)?)?;
         let steps = async {
             withdraw(args, client, steward, &mut withdrawals, &withdrawn).await?;
             unlist(args, client, root, &withdrawals, &back).await?;

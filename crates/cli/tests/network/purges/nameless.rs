@@ -25,7 +25,7 @@ impl Archive {
         let dev = self.network.dev()?;
         tokio::runtime::Runtime::new()?.block_on(async {
             let client = Client::connect(&dev.ticket.parse()?, None).await?;
-            let publisher = client.publisher(grant.parse::<Grant>()?)?.draft();
+            let publisher = client.record_publisher(grant.parse::<Grant>()?)?.draft();
             let link = publisher.put(&self.shell.path(path), |_| {}).await?;
             client.close().await;
             Ok(link.to_string())
@@ -233,7 +233,7 @@ fn parts_that_were_adopted_during_an_upload_are_hidden_with_its_file_and_purged_
     let (film, grant) =
         (std::fs::read(shell.path("film"))?, shell.script("cat letters.grant")?.parse()?);
     crate::registers::with_client(network, async |client| {
-        Ok(client.publisher(grant)?.put_part(&film[..], 4096).await?)
+        Ok(client.record_publisher(grant)?.put_part(&film[..], 4096).await?)
     })?;
     network.await_repair("every copy", || shell.run("audit"))?;
     let parts: Vec<String> =

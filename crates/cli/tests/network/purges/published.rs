@@ -29,7 +29,7 @@ fn no_version_names_a_purged_chunk() -> Result<()> {
         let (mut file, mut folder) = (start_from(None), start_from(None));
         file.set("libel", Some(link.clone())).await?;
         folder.set_all([("box".into(), sample.link().clone())]).await?;
-        let publisher = client.publisher(grant.clone())?;
+        let publisher = client.record_publisher(grant.clone())?;
         for edit in [file, folder, start_from(Some(sample.link()))] {
             let published = client.publish((&grant, &publisher), None, &edit).await;
             assert!(matches!(published, Err(Error::TakenDown(_))), "it is published");
@@ -39,7 +39,7 @@ fn no_version_names_a_purged_chunk() -> Result<()> {
 
         // The collection that had the file can still change.
         let (mut edit, publisher) =
-            (start_from(Some(sample.link())), client.publisher(samples.clone())?.draft());
+            (start_from(Some(sample.link())), client.record_publisher(samples.clone())?.draft());
         edit.set("note", Some(publisher.put_stream(&b"note"[..]).await?)).await?;
         client.publish((&samples, &publisher), Some(&sample), &edit).await?;
         Ok(())
