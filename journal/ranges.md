@@ -11,7 +11,7 @@ At `/c/NAME/path`, a file that was replaced within a day gives no later part wit
 | WebDAV for rclone | A third format of listing, where S3 serves already. |
 | Treat rclone as any other program | In an outage, `rclone sync :http:` emptied a mirror and exited with 0. |
 
-**Finding replaced files.** 0.5.0 looked the path up in every version of the day, for each file, but only for wget and rclone. Now every read needs the answer, for `Accept-Ranges`, and S3 makes up to 86,400 versions a day. So each version is compared once with the one before it, and a request looks only into those that changed its path. A name that is a day old costs nothing. A whole read runs beside the lookup, and waits a second for it at most.
+**Finding replaced files.** 0.5.0 looked the path up in every version of the day, for each file, but only for wget and rclone. Now every read needs the answer, for `Accept-Ranges`, and S3 makes up to 86,400 versions a day. So each version is compared once with the one before it, and a request looks only into those that changed its path. A name that is a day old costs nothing. A whole read runs beside the lookup. It waits a second for it at most, and for a file of up to 8 MiB only 5 ms.
 
 **A wrong guess.** We meant to refuse only rclone's listing. But its date, which stood for the content, was an invented answer too, and without one `rclone copy` of a single file would pass over a correction of the same length. So its `HEAD` is refused as well. rclone shows only the status line, so the advice is there.
 
@@ -23,6 +23,9 @@ At `/c/NAME/path`, a file that was replaced within a day gives no later part wit
 | ffmpeg, seeking in an MP4 | works | fails, as it goes back to the first URL. It works by number. |
 | Chromium's player | plays and seeks. If the file is corrected meanwhile, it stops with an error. | plays and seeks, and stays in its version through another correction |
 | Chromium's PDF viewer | works | works |
+
+**A gateway that lags.** [An independent test](checks/0.6.0-http.md) began a download at a gateway that had a correction, and resumed it at one that had yet to hear of it. The rule looked only backwards, so the two were joined. A later part without a validator now waits for a quorum's word from after its request, as S3's reads do, and shares their rounds.
+Waiting for the next round in the background would have cost each seek up to 2 s. Without a quorum such a part gets 503, as the last version seen may be older than the download's.
 
 **What stays.** A resume over a day after a correction can join two versions, as at any web server. A withdrawn version cannot be compared, so its files count as replaced for a day, unless this gateway has served them from it. Counting them as unchanged would join a thief's bytes to the restored ones. An rclone with another `--user-agent` cannot be known.
 

@@ -1,5 +1,7 @@
 # Wrong bytes through ordinary HTTP tools
 
+**Since 0.6.0, [one rule](../ranges.md) has replaced what this says of rclone and of resumed downloads.** An independent reading agrees with the two limits that are left. An rclone with another `--user-agent` sends what any program sends, and a resume after a day looks like a seek. The rest is history.
+
 `/upload` refuses a body that may not be the whole file, and checks every checksum that it is given. rclone gets a date that stands for a file's content, and wget is
 sent to the numbered URL. Nothing can stop `curl -C -` from joining two versions at an unnumbered URL, so only numbered ones are offered.
 

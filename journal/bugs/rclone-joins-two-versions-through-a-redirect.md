@@ -8,6 +8,6 @@
 
 **Fix.** The same check comes before that redirect.
 
-**Test.** `nor_is_a_later_part_of_a_corrected_file_redirected_while_its_name_is_unconfirmed`.
+**Test.** `a_later_part_is_not_redirected_while_its_name_is_unconfirmed`.
 
 **Cost.** In a blackout, `wget -c` is refused at such a URL if the last day's versions cannot be read.

@@ -27,3 +27,5 @@ A gateway that cannot compare one of those versions dates only these paths anew.
 Only a restore over another grant's versions writes the row, as it gives the name attributes, which each later `put` then looks into. A seeded test has thieves with fast clocks, through `put` and S3, and `theft` in `s3_faults.py` runs on real processes.
 
 **What stays.** A theft that is undone by `rm`, `put` or a restore of a part gets no note, nor does one of over 1,000 versions or 2,000 paths. Those could get one too, but that is not built. Without a note, the argument above holds.
+
+**An independent reading.** The argument for a theft without a note holds, and the note kept the times on real processes, also after a purge and on nodes of 0.5.0. But notes for `rm`, `put` and a restore of a part are left to try, so the bug stays open. A gateway of 0.5.0 passes the note over.

@@ -1,6 +1,8 @@
 # Valid calls were refused
 
-**Closed in 0.6.0, but for two limits that Amazon has too:** keys of over 1,024 bytes, and presigned URLs for a region with capitals. `standards` in `s3_calls.py` asserts their errors. Every request now takes the detour, so a read's disposition works. The rest is history.
+**Closed in 0.6.0, but for two limits that Amazon has too:** keys of over 1,024 bytes, and presigned URLs for a region with capitals. `standards` in `s3_calls.py` asserts their errors. Every request now takes the detour, so a read's disposition works.
+
+**An independent reading** agrees: both are clear refusals that change nothing, and each has a way round. The rest is history.
 
 **Fixed, but for two cases.** An independent test of S3 found it in 0.4.0.
 

@@ -1,6 +1,8 @@
 # `wget -c` is refused an unchanged file after a withdrawal
 
-**A stated limit since 0.6.0.** By [the rule for ranges](../ranges.md), a file that may have been replaced gives no later parts for a day, and the refusal names the URL that does. No gateway can tell what a withdrawn version had. The rest is history.
+**A stated limit since 0.6.0.** By [the rule for ranges](../ranges.md), a file that may have been replaced gives no later parts for a day, and the refusal names the URL that does. No gateway can tell what a withdrawn version had.
+
+**An independent reading** agrees: the withdrawn pages are the only evidence, and serving in doubt joins a thief's bytes. After a whole `restore`, [its note](time-goes-forward.md) could vouch for untouched files. That is not built, as the refusal costs a day at most, and names a URL that works. The rest is history.
 
 **Fixed where the gateway has seen the file.** An independent test of the clients found it, in our own guard against [joined versions](mirrors-and-resumed-downloads.md).
 

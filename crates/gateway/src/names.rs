@@ -11,7 +11,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
 use futures_util::stream::FuturesUnordered;
@@ -55,6 +55,11 @@ const RECORDS_AT_ONCE: usize = 32;
 const LOOKUPS_AT_ONCE: usize = 8;
 /// Earlier versions that are kept at hand, of under 1 KiB each.
 const EARLIER_VERSIONS: usize = 4096;
+/// The names whose last round for a request is remembered.
+const NAMES: usize = 1024;
+
+/// When a round began, and what it has found.
+type Round = (Instant, Result<Option<CollectionVersion>, Error>);
 
 pub(crate) struct Names {
     client: Client,
@@ -69,6 +74,8 @@ pub(crate) struct Names {
     lookups: Semaphore,
     /// Tells of each confirmation.
     rounds: watch::Sender<()>,
+    /// Lets all requests that wait for one name share the next round.
+    last_rounds: Cache<Name, Arc<tokio::sync::Mutex<Option<Round>>>>,
 }
 
 #[derive(Default)]
@@ -138,6 +145,7 @@ impl Names {
             earlier: Cache::new(EARLIER_VERSIONS),
             lookups: Semaphore::new(LOOKUPS_AT_ONCE),
             rounds: watch::Sender::default(),
+            last_rounds: Cache::new(NAMES),
         }
     }
 
@@ -282,6 +290,31 @@ impl Names {
         };
         self.save_and_note(version.clone(), section.generation, asked).await;
         Ok(Some(version))
+    }
+
+    /// The same, in any round that begins after this call.
+    pub async fn newest_shared(&self, name: &Name) -> Result<Option<CollectionVersion>, Error> {
+        let (asked, new) = (Instant::now(), || Ok::<_, Infallible>(Arc::default()));
+        let Ok(last) = self.last_rounds.get_or_insert_with(name, new);
+        let mut last = last.lock().await;
+        match &*last {
+            Some((began, found)) if *began > asked => found.clone(),
+            _ => last.insert((Instant::now(), self.newest(name).await)).1.clone(),
+        }
+    }
+
+    /// As [`Self::start`], but the newest version is no older than any that another gateway has served before this call.
+    pub async fn start_without_lag(&self, asked: &Reference) -> Result<Start, Problem> {
+        let began = Instant::now();
+        let start = self.start(asked).await?;
+        let Root::Name(name, None) = &asked.root else { return Ok(start) };
+        let version = match self.latest(name) {
+            Latest { version, confirmed } if confirmed >= Some(began) => version,
+            _ => Box::pin(self.newest_shared(name)).await?,
+        };
+        let version = version.ok_or_else(|| Error::NoSuchName(name.clone()))?;
+        let place = Location { root: version.link().clone(), path: asked.path.clone() };
+        Ok(Start::At { place, version: Some(version) })
     }
 
     /// Takes a version that this gateway has just had decided, so that its own readers get that at once.

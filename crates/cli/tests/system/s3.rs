@@ -96,6 +96,11 @@ fn conditions_ranges_and_other_sites_are_answered_as_http_has_it() -> Result<()>
 }
 
 #[test]
+fn a_correction_is_not_resumed_at_a_gateway_that_has_yet_to_hear_of_it() -> Result<()> {
+    boto3("resumes")
+}
+
+#[test]
 fn nothing_damaged_lost_or_revoked_gets_into_an_object() -> Result<()> {
     boto3("damage revoked")
 }

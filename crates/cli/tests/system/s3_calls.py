@@ -305,6 +305,15 @@ def browsers() -> None:
         same(ask("GET", "b", b"", headers)[::2], (200, b"1995"))
 
 
+def resumes() -> None:
+    for number in range(5):
+        url = f"{URLS[1]}/c/sample/resumed/{number}"
+        TWO.put_object(**at(f"resumed/{number}"), Body=b"1884")
+        same(shell(f"curl -s -r 2- {url}"), "84")
+        ONE.put_object(**at(f"resumed/{number}"), Body=b"1905")
+        same(status(f"-r 2- {url}"), "412")
+
+
 def standards() -> None:
     ONE.put_object(**at("h.pdf"), Body=b"0123456789", CacheControl="max-age=9")
     tag, old = etag(b"0123456789"), "Sunday, 06-Nov-94 08:49:37 GMT"

@@ -20,7 +20,9 @@ pub(super) fn is_wget(request: &HeaderMap) -> bool {
 /// apart only by length and date. So it gets no listing and no `HEAD`. `rclone copyurl` needs neither.
 pub(super) fn refuse_rclone(request: &Parts, link: &Link) -> Result<(), Problem> {
     let is_listing = matches!(link, Link::Folder(_)) || request.uri.path().ends_with('/');
-    let is_backend = request.method == Method::HEAD || is_listing && request.uri.query().is_none();
+    // The backend puts a slash after its whole URL, also after the `?view` of one that was copied from a browser.
+    let is_backend = request.method == Method::HEAD
+        || request.uri.query().map_or(is_listing, |query| query.ends_with('/'));
     if is_backend && is_from(&request.headers, "rclone/") { Err(Problem::Rclone) } else { Ok(()) }
 }
 

@@ -20,6 +20,7 @@ mod replaced;
 mod zip;
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -73,6 +74,9 @@ const SNIFF_WITHIN: Duration = Duration::from_secs(1);
 const LABEL_WITHIN: Duration = Duration::from_secs(5);
 /// Only a later part of a file waits for longer to hear whether the file has been replaced.
 const HISTORY_WITHIN: Duration = Duration::from_secs(1);
+/// A read of a file that is too small for ranges to matter waits only so much longer than for its own first bytes.
+const QUICK_HISTORY_WITHIN: Duration = Duration::from_millis(5);
+const QUICK_BYTES: u64 = 8 << 20;
 /// Players begin with these, and go on at the URL that they are sent to.
 const OPENING_RANGES: [&str; 2] = ["bytes=0-", "bytes=0-1"];
 /// Decoding a page of a folder costs several times as much as sending a small file.
@@ -165,9 +169,6 @@ impl Content {
             admitted => admitted?.link,
         };
         drop(lease);
-        if let (Some(version), Link::File(_)) = (&version, &link) {
-            self.refuse_later_part(request, version, (&place.path, &link)).await?;
-        }
         Ok(is_mirror && matches!(link, Link::Folder(_)))
     }
 
@@ -180,20 +181,6 @@ impl Content {
         Box::pin(self.replacements.has_any(&reader, newest, file)).await
     }
 
-    /// Fails if `request` asks for a part that may be meant to continue another file than this one.
-    async fn refuse_later_part(
-        &self,
-        request: &Parts,
-        newest: &CollectionVersion,
-        file: (&str, &Link),
-    ) -> Result<(), Problem> {
-        let is_later = unbound_part(request).is_some_and(|it| !OPENING_RANGES.contains(&it));
-        match is_later && self.is_replaced(newest, file).await? {
-            true => Err(Problem::Replaced(url(&Reference::new(newest.root(), file.0).url()))),
-            false => Ok(()),
-        }
-    }
-
     async fn answer(&self, whole_path: &str, request: &Parts) -> Result<Response, Problem> {
         let (began, Shared { budget, deny, names, .. }) = (Instant::now(), &self.shared);
         let asked = match request.uri.path().get(..3) {
@@ -204,7 +191,13 @@ impl Content {
         // Programs put `./` before a name with a colon in it. No entry has that name.
         let path = Vec::from_iter(asked.path.split('/').filter(|name| *name != ".")).join("/");
         let asked = Reference { path, ..asked };
-        let (place, version) = match names.start(&asked).await? {
+        // A later part may be meant to continue a correction that only another gateway has heard of.
+        let is_later_part = unbound_part(request).is_some_and(|it| !OPENING_RANGES.contains(&it));
+        let start = match is_later_part {
+            true => Box::pin(names.start_without_lag(&asked)).await?,
+            false => names.start(&asked).await?,
+        };
+        let (place, version) = match start {
             Start::At { place, version } => (place, version),
             Start::Unconfirmed(last_seen) => {
                 if let Root::Name(name, seen) = &last_seen.root
@@ -242,20 +235,29 @@ impl Content {
         }
         let numbered = newest.map(|version| Reference::new(version.root(), &asked.path));
         let record = self.record(request, admitted, &place, (whole_path, numbered.clone()), began);
-        let (Some(newest), Some(numbered), Link::File(_)) = (newest, &numbered, &link) else {
+        let (Some(newest), Some(numbered), Link::File(found)) = (newest, &numbered, &link) else {
             return record.await;
         };
         let file = (&*place.path, &link);
-        self.refuse_later_part(request, newest, file).await?;
+        if is_later_part {
+            return match self.is_replaced(newest, file).await? {
+                true => Err(Problem::Replaced(url(&numbered.url()))),
+                false => record.await,
+            };
+        }
         let gives_parts = timeout(HISTORY_WITHIN, self.is_replaced(newest, file));
         let gives_parts = gives_parts.map(|it| matches!(it, Ok(Ok(false)))).shared();
-        if unbound_part(request).is_some_and(|it| OPENING_RANGES.contains(&it))
-            && !gives_parts.clone().await
-        {
+        if unbound_part(request).is_some() && !gives_parts.clone().await {
             return Ok(redirect(numbered, request, "a file's parts must come from one version"));
         }
-        let (mut response, gives_parts) = tokio::try_join!(record, gives_parts.map(Ok))?;
-        if !gives_parts {
+        let mut record = pin!(record);
+        let mut response = tokio::select! {
+            response = &mut record => response?,
+            _ = gives_parts.clone() => record.await?,
+        };
+        let is_quick = request.method == Method::GET && found.bytes() <= QUICK_BYTES;
+        let patience = if is_quick { QUICK_HISTORY_WITHIN } else { HISTORY_WITHIN };
+        if timeout(patience, gives_parts).await != Ok(true) {
             response.headers_mut().remove(header::ACCEPT_RANGES);
         }
         Ok(response)
@@ -333,7 +335,8 @@ impl Content {
     ) -> Result<Response, Problem> {
         let path = &place.path;
         let head = request.method == Method::HEAD;
-        let part = if head { None } else { validators.part(&request.headers, file.bytes())? };
+        let is_whole = head || validators.judge(&request.headers, "") == Verdict::WantsNone;
+        let part = if is_whole { None } else { validators.part(&request.headers, file.bytes())? };
         let Range { start, end } = part.clone().unwrap_or(0..file.bytes());
         // A HEAD fetches just enough to get the status and type that a GET would.
         let fetched = start..if head { end.min(start.saturating_add(SNIFF_BYTES)) } else { end };

@@ -117,22 +117,40 @@ impl Replacements {
 }
 
 impl Changes {
-    async fn catch_up(&mut self, reader: &Reader, newest: CollectionVersion) -> Result<(), Error> {
-        let (mut steps, mut version) = (Vec::new(), newest.clone());
+    /// The late steps that have not been compared: a version, and the link of the next.
+    async fn steps_up_to(
+        &self,
+        reader: &Reader,
+        mut version: CollectionVersion,
+    ) -> Result<Vec<(Arc<Earlier>, Link)>, Error> {
+        let (mut steps, mut run) = (Vec::new(), 1_usize);
         while is_late(version.time())
-            && let Some(previous) = reader.previous(&version).await?
+            && let Some(first) = reader.previous(&version).await?
         {
-            let earlier = |before: &CollectionVersion| {
-                let earlier = Earlier { link: before.link().clone(), ended: version.time() };
-                (Arc::new(earlier), version.link().clone())
-            };
-            steps.push(earlier(&previous));
-            if let Some(last) = self.last.as_ref().filter(|it| it.number() >= previous.number()) {
-                steps.extend((last.address() != previous.address()).then(|| earlier(last)));
-                break;
+            let mut log = reader.log(first, run).boxed();
+            while is_late(version.time())
+                && let Some(previous) = log.try_next().await?
+            {
+                let step = |before: &CollectionVersion| {
+                    let earlier = Earlier { link: before.link().clone(), ended: version.time() };
+                    (Arc::new(earlier), version.link().clone())
+                };
+                steps.push(step(&previous));
+                if let Some(last) = self.last.as_ref().filter(|it| it.number() >= previous.number())
+                {
+                    steps.extend((last.address() != previous.address()).then(|| step(last)));
+                    return Ok(steps);
+                }
+                version = previous;
             }
-            version = previous;
+            // A long run is read many versions at a time, and so partly in vain.
+            run = run.saturating_mul(8);
         }
+        Ok(steps)
+    }
+
+    async fn catch_up(&mut self, reader: &Reader, newest: CollectionVersion) -> Result<(), Error> {
+        let steps = self.steps_up_to(reader, newest.clone()).await?;
         self.earlier.retain(|_, earlier| {
             earlier.retain(|it| is_late(it.ended));
             !earlier.is_empty()

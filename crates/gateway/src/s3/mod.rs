@@ -59,7 +59,6 @@ use self::commit::Writer;
 use self::dates::Calendar;
 use self::refusal::{Answer, refuse};
 pub use self::restored::note_restore;
-use self::snapshot::Rounds;
 use self::wire::{MOST_XML_BYTES, Wire};
 use crate::budget::Budget;
 use crate::config::Config;
@@ -94,7 +93,6 @@ struct Store {
     reader: Reader,
     /// By access key.
     accounts: HashMap<String, Account>,
-    rounds: Rounds,
     calendar: Arc<Calendar>,
     hashes: whole::Hashes,
     digests: digest::Digests,
@@ -184,7 +182,6 @@ pub(crate) fn add(
         client: client.clone(),
         reader,
         accounts,
-        rounds: Rounds::new(),
         calendar,
         hashes: whole::Hashes::new(),
         digests: digest::Digests::new(),

@@ -1,12 +1,9 @@
 //! A bucket as a read sees it: a version that a quorum has confirmed since the request came.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 
-use quick_cache::sync::Cache;
 use sectionstore_client::{Attributes, CollectionVersion, Error, Link, Name, Reader};
-use tokio::sync::{Mutex, OnceCell};
-use tokio::time::Instant;
+use tokio::sync::OnceCell;
 
 use super::Store;
 use super::dates::Dates;
@@ -14,21 +11,6 @@ use super::object::{Key, Place, Record};
 use super::refusal::{Answer, refuse};
 use crate::deny::{Admitted, unless_withdrawn};
 use crate::place::Location;
-
-/// The names whose last round is remembered.
-const NAMES: usize = 1024;
-
-/// When a round began, and what it has found.
-type Round = (Instant, Result<Option<CollectionVersion>, Error>);
-
-/// Lets all requests that wait for one name share the next round.
-pub(super) struct Rounds(Cache<Name, Arc<Mutex<Option<Round>>>>);
-
-impl Rounds {
-    pub fn new() -> Self {
-        Self(Cache::new(NAMES))
-    }
-}
 
 pub(super) struct Snapshot<'a> {
     pub store: &'a Store,
@@ -43,14 +25,8 @@ pub(super) struct Snapshot<'a> {
 
 impl Store {
     pub(super) async fn snapshot(&self, bucket: &str) -> Answer<Snapshot<'_>> {
-        let (name, asked) = (super::name(bucket)?, Instant::now());
-        let Ok(last) =
-            self.rounds.0.get_or_insert_with(&name, || Ok::<_, Infallible>(Arc::default()));
-        let mut last = last.lock().await;
-        let version = match &*last {
-            Some((began, found)) if *began > asked => found.clone(),
-            _ => last.insert((Instant::now(), self.shared.names.newest(&name).await)).1.clone(),
-        }?;
+        let name = super::name(bucket)?;
+        let version = self.shared.names.newest_shared(&name).await?;
         if version.is_none() && !self.is_granted(&name) {
             return Err(Error::NoSuchName(name).into());
         }

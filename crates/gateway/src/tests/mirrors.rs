@@ -28,9 +28,8 @@ const RCLONE: (&str, &str) = ("user-agent", "rclone/v1.60");
 async fn rclone_gets_no_listing_and_no_head_and_is_told_the_safe_ways() {
     let site = Site::new(0, 64).await;
     let top = format!("/a/{}", site.folder(&[("box/a", "scan")]).await);
-    for (method, path) in
-        [("GET", "/"), ("GET", "/box"), ("GET", "/box/a/"), ("HEAD", "/box"), ("HEAD", "/box/a")]
-    {
+    let listings = ["/", "/box", "/box/a/", "/box/?view/", "/box/a?view/"].map(|it| ("GET", it));
+    for (method, path) in listings.into_iter().chain([("HEAD", "/box"), ("HEAD", "/box/a")]) {
         let request = format!("{method} {top}{path} HTTP/1.0\r\nUser-Agent: rclone/v1.60\r\n\r\n");
         let answer = String::from_utf8(rest(site.send(request.as_bytes()).await).await).unwrap();
         let line = answer.lines().next().unwrap();
@@ -54,4 +53,18 @@ async fn rclone_is_told_nothing_of_a_file_in_an_outage() {
     let line = format!("HEAD /a/{}/a", site.folder(&[("a", "scan")]).await);
     drop(site.shared.deny.follow_notices(&site.monitor.client));
     assert_eq!(site.ask(&line, &[RCLONE], b"").await.status(), 503);
+}
+
+/// rclone compares lengths and dates, and a date that stands for the content would mislead other programs.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it sees no change")]
+async fn a_mirror_under_another_user_agent_sees_a_correction_of_the_same_length() {
+    let site = Site::new(0, 64).await;
+    let seen = async |year| {
+        site.rolls(&site.folder(&[("a", year)]).await);
+        let answer = site.ask("HEAD /c/rolls/a", &[("user-agent", "Mirror/1")], b"").await;
+        assert_eq!(answer.status(), 200);
+        ["content-length", "last-modified"].map(|name| answer.headers().get(name).cloned())
+    };
+    assert_ne!(seen("1884").await, seen("1905").await, "it sees no change");
 }

@@ -278,6 +278,7 @@ async fn any_tag_matches_only_a_record_that_exists() {
     let path = Site::new(0, 1).await.save(b"record").await;
     assert_eq!(site.get(&path, &any).await.status(), 503);
     assert_eq!(site.get(&site.save(b"record").await, &any).await.status(), 304);
+    assert_eq!(site.get(&path, &[any[0], ("range", "bytes=9-")]).await.status(), 304);
 }
 
 #[tokio::test(start_paused = true)]

@@ -12,6 +12,12 @@ impl Site {
         self.decide(self.memory.publish_at("rolls", last.as_ref(), &edit, time));
     }
 
+    /// Has the newest version confirmed again.
+    fn confirm(&self) {
+        let last = self.decided.lock().unwrap().1.values().next().cloned();
+        self.decide(last.unwrap());
+    }
+
     async fn part(&self, path: &str, range: &str) -> Response {
         self.get(&format!("/c/rolls/{path}"), &[("range", &format!("bytes={range}"))]).await
     }
@@ -93,14 +99,40 @@ async fn a_days_versions_are_read_once_for_all_files() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_later_part_of_a_corrected_file_is_not_redirected_while_its_name_is_unconfirmed() {
+async fn a_later_part_is_not_redirected_while_its_name_is_unconfirmed() {
     let site = Site::new(0, 64).await;
     site.correct(0, &[("a", "1884"), ("same", "1884")]).await;
     site.correct(0, &[("a", "1905"), ("same", "1884")]).await;
     sleep(Duration::from_secs(6)).await;
-    for (name, range, status) in [("a", "2-", 412), ("a", "0-", 307), ("same", "2-", 307)] {
+    for (name, range, status) in [("a", "2-", 503), ("a", "0-", 307), ("same", "2-", 503)] {
         assert_eq!(site.part(name, range).await.status(), status);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_part_needs_a_quorums_word_from_after_its_request() {
+    let site = Site::new(0, 64).await;
+    site.correct(0, &[("a", "1884")]).await;
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(site.part("a", "0-").await.status(), 206);
+    assert_eq!(site.part("a", "2-").await.status(), 503);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_days_versions_hold_up_no_small_read_and_are_read_many_at_a_time() {
+    let (site, fetch) = (Site::new(0, 64).await, Duration::from_millis(10));
+    for number in 0..1000 {
+        site.correct(0, &[("a", "1884"), ("n", &number.to_string())]).await;
+    }
+    site.memory.state().delay = fetch;
+    let began = Instant::now();
+    assert_eq!(text(site.get("/c/rolls/a", &[]).await).await, "1884");
+    assert!(began.elapsed() < 5 * fetch, "{:?}", began.elapsed());
+    sleep(400 * fetch).await;
+    site.memory.state().delay = Duration::ZERO;
+    site.memory.state().reads = 0;
+    assert_eq!(header(&site.get("/c/rolls/a", &[]).await, "accept-ranges"), "bytes");
+    assert!(site.memory.state().reads < 10);
 }
 
 #[tokio::test(start_paused = true)]
@@ -126,8 +158,10 @@ async fn an_earlier_version_that_no_node_gives_stops_only_later_parts() {
     site.memory.state().unavailable.insert(page);
     assert_eq!(text(site.get("/c/rolls/a", &[]).await).await, "1884");
     assert_eq!(site.part("a", "0-").await.status(), 307);
+    site.confirm();
     assert_eq!(site.part("a", "2-").await.status(), 503);
     site.memory.state().unavailable.clear();
+    site.confirm();
     assert_eq!(site.part("a", "2-").await.status(), 206);
 }
 
