@@ -126,7 +126,7 @@ impl Named {
         let mut moved = |key: String, to: PathBuf, is_withdrawn: bool| {
             let why = match is_withdrawn {
                 true => "is withdrawn",
-                false => "is damaged, or in no version that can be read",
+                false => "is damaged, in a withdrawn folder, or in no version that can be read",
             };
             note(format_args!("moved {key:?} to {to:?}, as it {why}"));
             let to = to.to_string_lossy();

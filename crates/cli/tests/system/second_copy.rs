@@ -80,6 +80,21 @@ fn a_mirror_goes_on_after_its_disk_was_full() -> Result<()> {
 }
 
 #[test]
+fn a_mirror_is_refused_at_the_top_of_a_second_mount_of_the_same_disk() -> Result<()> {
+    let network = Network::start(BINARY, "--nodes 5 --elders 4 --gateways 0")?;
+    let shell = Shell::of(&network);
+    shell.script(
+        "mkdir box disk real; echo 1 > box/page; sectionstore put box --into sample --yes",
+    )?;
+    shell.script("mount --bind real disk")?;
+    let _disk = Mounted(&shell);
+    let said = shell.script("! sectionstore get sample --mirror disk 2>&1")?;
+    assert!(said.contains("a folder within it"), "{said}");
+    shell.script("sectionstore get sample --mirror disk/m; diff -r box real/m/sample")?;
+    Ok(())
+}
+
+#[test]
 fn a_mirror_follows_changes_of_case_on_a_disk_that_ignores_it() -> Result<()> {
     let network = Network::start(BINARY, "--nodes 5 --elders 4 --gateways 0")?;
     let shell = Shell::of(&network);

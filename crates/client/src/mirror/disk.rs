@@ -84,9 +84,8 @@ impl Disk {
         durable::create_plain_dir(dir).map_err(Error::at(dir))?;
         let dir = dir.canonicalize().map_err(Error::at(dir))?;
         let (notes, shelf) = (dir.join(NOTES), dir.with_added_extension("withdrawn"));
-        let device = |at: &Path| fs::metadata(at).ok().and_then(|it| sectionstore_os::device(&it));
         let beside = if shelf.exists() { Some(&*shelf) } else { dir.parent() };
-        if dir.parent().is_none() || beside.and_then(device) != device(&dir) {
+        if dir.parent().is_none() || !beside.is_some_and(|it| can_move(&dir, it)) {
             let why = "withdrawn files must move to a folder beside this one, on the same disk: name a folder within it";
             return Err(refusal(&dir, why));
         }
@@ -298,6 +297,15 @@ impl Disk {
             .and_then(|it| it.replace(&path))
             .map_err(Error::at(&path))
     }
+}
+
+/// Whether a rename can lead from one folder to the other. Two mounts of one disk, as in a container, have the same
+/// device. Linux refuses such a rename before it looks for the file, so none has to be made.
+fn can_move(from: &Path, to: &Path) -> bool {
+    let device = |at: &Path| fs::metadata(at).ok().and_then(|it| sectionstore_os::device(&it));
+    let absent = format!("{NOTES}-absent");
+    let tried = fs::rename(from.join(&absent), to.join(&absent));
+    device(from) == device(to) && !tried.is_err_and(|it| it.kind() == ErrorKind::CrossesDevices)
 }
 
 /// A file is found again only under the name that it was given. A disk may ignore case, but must keep it.

@@ -69,7 +69,7 @@ pub enum Event {
     Withdrawn(String),
     /// This file has been taken down, and is now at that path on the shelf.
     Shelved(String, PathBuf),
-    /// This file is damaged or in no version that can be read, and is now at that path on the shelf.
+    /// This file is damaged, in a withdrawn folder or in no version that can be read, and is now at that path on the shelf.
     SetAside(String, PathBuf),
     /// This could not be fetched or written. The next run tries again.
     Missing(String, Error),

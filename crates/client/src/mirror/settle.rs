@@ -229,13 +229,10 @@ impl Run<'_> {
     /// and is named again.
     pub(super) async fn name_shelved(&self, is_whole: bool) -> Result<(), Error> {
         let mut named = Vec::new();
-        for (slot, Shelved { key, link, is_taken_down }) in self.look(|it| it.shelved()).await? {
+        for (slot, Shelved { key, is_taken_down, .. }) in self.look(|it| it.shelved()).await? {
             match self.folder.disk.on_shelf(&slot) {
                 None => {}
                 Some(path) if is_taken_down => (self.tell)(Event::Shelved(key, path)),
-                Some(path) if self.has_twin(link).await? => {
-                    self.on_disk(move |folder| folder.disk.erase(&path)).await?;
-                }
                 Some(path) => {
                     (self.tell)(Event::SetAside(key, path));
                     if !is_whole {
@@ -249,17 +246,6 @@ impl Run<'_> {
             return Ok(());
         }
         self.change(move |tables| named.iter().try_for_each(|it| tables.forget_shelved(it))).await
-    }
-
-    /// Whether the mirror has these very bytes at some key.
-    async fn has_twin(&self, link: Option<FileLink>) -> Result<bool, Error> {
-        let Some(link) = link else { return Ok(false) };
-        let sought = link.clone();
-        let Some(key) = self.look(move |tables| tables.twin(&sought)).await? else {
-            return Ok(false);
-        };
-        let twin = self.hash(&self.folder.disk.path(&key)).await;
-        Ok(twin.is_ok_and(|twin| twin.is_some_and(|twin| twin.link == link)))
     }
 
     /// It goes by each file's own bytes, and by no note of why it has come to the shelf.

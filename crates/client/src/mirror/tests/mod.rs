@@ -281,6 +281,27 @@ async fn all_that_a_thief_withdraws_keeps_its_path_and_returns_although_no_node_
     assert!(contents(&archive.home.path().join("m.withdrawn")).is_empty());
 }
 
+#[tokio::test]
+async fn a_file_that_is_moved_out_is_named_and_kept_although_the_mirror_has_its_bytes_elsewhere() {
+    let mut archive = Archive::new();
+    let shared = archive.save(b"shared").await;
+    archive.edit(["box/scan", "open/same"].map(|path| (path.into(), Some(shared.clone())))).await;
+    archive.run(PLAIN).await;
+    let before = archive.summed();
+    let folder = archive.memory.reader().resolve(archive.versions[0].link(), "box").await.unwrap();
+    archive.memory.state().taken_down.extend(folder.top());
+    fs::write(archive.dir().join("maps/open/the owner's"), "shared").unwrap();
+    let (_, events) = archive.run(VERIFY).await;
+    assert_eq!(events.iter().filter(|it| matches!(it, Event::SetAside(..))).count(), 2);
+    let shelved = archive.shelf().into_keys().map(|it| it.split_once('/').unwrap().1.to_owned());
+    let expected = ["maps/box/scan", "maps/open/the owner's"].map(String::from);
+    assert_eq!(BTreeSet::from_iter(shelved), expected.into());
+
+    archive.memory.state().taken_down.clear();
+    archive.run(PLAIN).await;
+    assert_eq!((archive.summed(), archive.shelf().len()), (before, 1));
+}
+
 #[test]
 fn only_an_empty_or_marked_folder_opens_and_for_one_run_at_a_time() {
     let (home, network) = (TempDir::new().unwrap(), Hash([1; 32]));
