@@ -29,11 +29,11 @@ An undo, an outage that ends, a deleted index and `--verify` then all do the sam
 - **Withdrawals do not fail a run,** as they fail `get`. A timer would fail every night for ever, and hide real failures.
 - **`LEFT-OUT.txt` is part of the rule for finding a file.** Without it, the citation of a withdrawn file would lead to its later correction, as if that were what was cited.
 - **`--erase-withdrawn` goes by each file's own chunks,** and by no note. So it never deletes a user's stray file, or a rotten one.
-- **One kind of file leaves the shelf unasked:** one that is not taken down, and whose bytes have just been verified at another path of the mirror. Outages leave such twins.
+- **No file is deleted from the shelf unasked.** At first one was if the mirror had its bytes at another path, as outages leave such twins. [An independent test](checks/0.6.0-mirror.md) showed that this also took a withdrawn folder's shared files, and the owner's own copies, without a word.
 - **A mirror does not follow a re-founding that undoes its versions.** That is when it may have the only copy.
 - **Equal files are hard links** if one is there already. So a renamed folder costs no traffic and no room.
 - **A file keeps its whole path on the shelf.** At first it kept only its name. After a thief's purge, which no undo may end, the mirror would have had all the bytes and no folders.
-- **The shelf must be on the same disk.** A move across disks is a copy and a deletion, with states in between. So the top of a disk is refused.
+- **The shelf must be on the same disk.** A move across disks is a copy and a deletion, with states in between. So the top of a disk is refused, and that of a second mount of the same disk.
 - **Names are looked up in their folder's listing,** and never by asking for the path. That one rule covers disks that ignore case or accents, and symbolic links.
 
 ## What is not in proportion to the change
@@ -42,7 +42,7 @@ A run that changes anything writes all of `SHA256SUMS` again, and lists each fol
 
 ## Figures
 
-[docs/performance.md](../docs/performance.md#mirrors) has them. A first run of small files takes 1.2 to 1.7 times as long as `get`, on three cores that it fills. It reads each file back for its SHA-256, renames it once more, and writes its rows.
+[docs/performance.md](../docs/performance.md#mirrors) has them. In the `edit` profile a first run of 30,000 small files took 11.2 to 12.8 s against `get`'s 7.8 to 9.4, and of 8 large ones 0.70 to 0.92 s against 0.49 to 0.76, on three cores that it fills. It reads each file back for its SHA-256, renames it once more, and writes its rows.
 A profile showed no one hot spot, and much switching between threads. Dropping one of the two extra hand-offs for each file gained nothing that the noise let us see. Not tried: hashing while the chunks arrive, and spreading the incoming files over several folders.
 
 ## Tests
