@@ -20,6 +20,7 @@ use sectionstore_protocol::{
 
 use super::descent;
 use super::ledger::{self, Issued};
+use super::replace::epoch_after_gathered;
 use super::service_keys::ServiceKeys;
 use super::steps::Root;
 use super::takedown::Withdrawals;
@@ -301,8 +302,11 @@ impl Steward {
     /// Fails if what it issued would be void, now or once a gathered replacement is delivered.
     pub(super) fn ensure_may_issue(&self) -> Result<()> {
         let next = self.dir.join(NEXT_KEY_FILE);
+        // A delivery that is killed just after it has stored its notice leaves the file behind.
+        let is_delivered =
+            || epoch_after_gathered(&self.dir).checked_sub(1) == Some(self.key.issuer.epoch);
         ensure!(
-            !next.exists(),
+            !next.exists() || is_delivered(),
             "this key is being replaced: finish `steward replace-key steward` with --deliver, or delete {} \
              and the gathered file",
             next.display()

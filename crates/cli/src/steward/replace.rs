@@ -341,7 +341,7 @@ impl ReplaceKey {
 
 /// The least epoch for the next key in `dir`. A file that was gathered there may have been signed, and its key must
 /// not count beside the next.
-fn epoch_after_gathered(dir: &Path) -> Epoch {
+pub(super) fn epoch_after_gathered(dir: &Path) -> Epoch {
     let file = dir.join(NEXT_KEY_FILE);
     let of_earlier_release = |_| steps::read::<NextKeys>(NEXT_WORD, &file).map(|it| it.0);
     steps::read::<Epoch>(EPOCH_WORD, &file).or_else(of_earlier_release).map_or(0, |it| it + 1)

@@ -243,6 +243,22 @@ fn a_grant_that_is_named_only_at_delivery_is_not_ended_without_a_word() -> Resul
 }
 
 #[test]
+fn a_change_of_key_that_is_killed_once_it_is_stored_holds_up_no_invite() -> Result<()> {
+    let shell = founded()?;
+    shell.script(
+        "sectionstore steward replace-key steward --gather draft
+         sectionstore steward sign draft --new-key key --yes
+         cp steward/next-key left
+         sectionstore steward replace-key steward --deliver draft --new-key key
+         cp left steward/next-key",
+    )?;
+    shell.run("steward invite")?;
+    shell.run("steward replace-key steward --gather draft")?;
+    shell.refuses("steward invite", "is being replaced");
+    Ok(())
+}
+
+#[test]
 fn a_rebuild_says_that_what_an_earlier_replacement_has_kept_stays_good() -> Result<()> {
     let Staff { office, safe, network: _network } = Staff::new()?;
     let replace = |flags: &str| {
