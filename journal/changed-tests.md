@@ -938,7 +938,7 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | test | change, and why it is as strict or no longer applies | checked by an independent reading |
 |---|---|---|
 | `default_storm` | Its 50 nodes seated 31 elders. It now has 70, and fails unless 43 are seated before the storm. The faults, their times and the load are the same. | Stricter. The faults' flags and the seed are the same, and the seats are asserted. By reading only. |
-| `a_laptop_that_slept_for_a_day_…` | It could take the status from before the sleep for that of the return, as the log is written first. It now waits for a status in which the node is a member after its removal. No limit or assertion has changed. | not yet |
+| `a_laptop_that_slept_for_a_day_…` | It could take the status from before the sleep for that of the return, as the log is written first. It now waits for a status in which the node is a member after its removal. No limit or assertion has changed. | As strict, by reading: one wait is added, and the demands are the same. |
 | `default_storm` | Its 50 nodes seated 31 elders. It now has 70, and fails unless 43 are seated before the storm. The faults, their times and the load are the same. | not yet |
 | The simulator's judge of deletions, as 0.5.0 changed it | No change. It takes another section's stamp for a proof of a chunk that is taken down. | Sound. A stamp counts only if the prover's disk really had a sound copy, the asker is outside that section, and its own lists name the chunk. So five true copies are still demanded, and a liar's stamp without the bytes is still caught. |
 | `a_hit_leads_to_its_own_scan_or_else_to_the_text` | Two cases now demand the text and not an image: `Bilder/1.jpg`, which nothing tells from an unrelated `photos/1.jpg`, and `scans/1.png` while `covers/1.jpg` is there too. Three cases are new. | not yet |
@@ -963,7 +963,7 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `deny_line_under_withdrawal`, and the like phase of the outside scenario `denied` | **Laxer:** `deny add` of a withdrawn folder fails, and must be repeated after the undo. The gateway no longer follows anything by itself. The successor demands the failure, 451 on the folder's paths throughout, and 451 for the file's link after the repeat. | It was laxer, and hid a leak. An independent test mended that: both deny during the withdrawal again, and demand 451 for the file's link straight after the undo. The scenario needs `--steward` for that, as the withdrawal spares its file: without, it failed at seed 61. |
 | The outside scenarios `browsing`, `searched`, `denied` and the mishap of a denied path | They write the list with `deny add`, and are judged as before. The mishap denies each new file after its version. | As strict, by an independent test, but for new bytes at a denied path, where the promise has changed. |
 | `a_small_upload_is_answered_within_a_minute…` | No longer expected to fail, and it also demands 503. | Stricter, by an independent test. |
-| `a_read_has_20_s_for_its_first_4_mib…`, new in this round | It demanded that a slow download be cut, which lost downloads that 0.5.0 finished. `a_download_outlasts_a_slow_network_or_reader…` demands that a stalled one is cut and a slow one is not, for S3's bodies too. | not yet |
+| `a_read_has_20_s_for_its_first_4_mib…`, new in this round | It demanded that a slow download be cut, which lost downloads that 0.5.0 finished. `a_download_outlasts_a_slow_network_or_reader…` demands that a stalled one is cut and a slow one is not, for S3's bodies too. | Sound, by a second independent test: the old test demanded the fault. The new one still demands a cut within 21 s of a stall and whole bytes for a slow reader, and now compares them. It passes. Its file is small, so it no longer reads past 4 MiB. |
 | `a_new_key_in_a_backup_leaves_an_undone_withdrawal_undone` (expected failure) | Now `a_new_key_in_a_backup_takes_down_only_the_undone_withdrawals_that_it_is_told_to`, which passes, with each kind of answer. | stricter |
 | four tests of undos in `purges/old_copies.rs` | They expected the warning "This takes that down again". They now expect a refusal that names the same withdrawals, and then give `--take-down`. What ends up withdrawn is checked as before. | as strict |
 | `rebuild-takes-a-grants-name.py`, `rebuild-keeps-the-adopters-grant.py` | Now `a_rebuild_keeps_only_the_grants_that_staff_name_or_show_and_each_with_its_name` and `a_rebuilt_folder_ends_the_adopters_grant_and_withdraws_an_adopted_file`. `the_root_key_and_a_ticket_make_a_lost_folder_again` now shows the grant that it goes on to use. | as strict for the rule that replaces the guess |
@@ -974,9 +974,9 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `deny_line_under_withdrawal`, and the like phase of the outside scenario `denied` | **Laxer:** `deny add` of a withdrawn folder fails, and must be repeated after the undo. The gateway no longer follows anything by itself. The successor demands the failure, 451 on the folder's paths throughout, and 451 for the file's link after the repeat. | not yet |
 | The outside scenarios `browsing`, `searched`, `denied` and the mishap of a denied path | They write the list with `deny add`, and are judged as before. The mishap denies each new file after its version. | not yet |
 | `a_small_upload_is_answered_within_a_minute…` | No longer expected to fail, and it also demands 503. | not yet |
-| `a_leaver_needs_four_proofs_…`, `a_read_hedges_past_hung_holders_…`, `assert_leaves_beside`, `restart_starved` | Their set-ups relied on [the luck of a seed](protocol-6.md#what-the-step-showed-of-the-simulator), and now make their case. The limits are the same. | **Two were laxer:** the leaver got up to 65 s more, and `restart_starved` a minute of rest. Their old runs are back beside the new ones, and pass. The hedged read is as strict, as a hung holder is now surely asked first. So is `assert_leaves_beside`, which picks another holder only where the section would stop. |
-| `the_order_at_a_source_…`, and its twin on faster links, renamed | 15 s where the busiest link needed 11 is now 15/11 of what that link needs, in three layouts. | **Laxer,** as its limit followed the run's own spread over the sources. The old runs are back beside the new ones, with 15 s and 4 s, and pass. |
-| `fifty_newcomers_are_adults_…` | The limit of 3/2 is now for the mean of three layouts, and each must be under 2. **Laxer for one layout.** | **Laxer,** and it had left `cargo test`. The old run is back there with its limit, as `…_within_three_halves_…`, and takes 1.19. |
+| `a_leaver_needs_four_proofs_…`, `a_read_hedges_past_hung_holders_…`, `assert_leaves_beside`, `restart_starved` | Their set-ups relied on [the luck of a seed](protocol-6.md#what-the-step-showed-of-the-simulator), and now make their case. The limits are the same. | **Two were laxer:** the leaver got up to 65 s more, and `restart_starved` a minute of rest. Their old runs are back beside the new ones, and pass. The hedged read is as strict, as a hung holder is now surely asked first. So is `assert_leaves_beside`, which picks another holder only where the section would stop. A second test has compared what was put back with 0.5.0, and run it: the seeds and limits are the old ones. |
+| `the_order_at_a_source_…`, and its twin on faster links, renamed | 15 s where the busiest link needed 11 is now 15/11 of what that link needs, in three layouts. | **Laxer,** as its limit followed the run's own spread over the sources. The old runs are back beside the new ones, with 15 s and 4 s, and pass. A second test has compared what was put back with 0.5.0, and run it: the seeds and limits are the old ones. |
+| `fifty_newcomers_are_adults_…` | The limit of 3/2 is now for the mean of three layouts, and each must be under 2. **Laxer for one layout.** | **Laxer,** and it had left `cargo test`. The old run is back there with its limit, as `…_within_three_halves_…`, and takes 1.19. A second test has compared what was put back with 0.5.0, and run it: the seeds and limits are the old ones. |
 | Two of `s26_…`, `repair_is_in_time_after_eight_neighbours_…` | Their nodes stop at protocol 5, which keeps their runs as they were. **The first two fail in the new layouts,** and one has a twin that is expected to fail. | As strict: the same runs and limits, and custody reads no protocol. The weakness in other layouts is real, and stated as a limit. |
 | `a_re_founding_gives_no_number_a_second_time`, `owners_hear_…_after_a_second_re_founding_too`, `a_version_skips_only_the_numbers_…` | A new name in a re-founded section now skips, and an order no longer takes a list of names. | As strict. They demand the new rule, and the orders of protocols 4 and 5 are still judged. |
 | Three tests of messages for a peer of protocol 4, and the relay's guest of 0.3.0 | That protocol is no longer spoken. `a_stopped_network_of_0_3_0_opens_in_place` has what it stored. | Only a removed feature's tests went. Messages are now checked in protocol 5. |
