@@ -939,25 +939,13 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 |---|---|---|
 | `default_storm` | Its 50 nodes seated 31 elders. It now has 70, and fails unless 43 are seated before the storm. The faults, their times and the load are the same. | Stricter. The faults' flags and the seed are the same, and the seats are asserted. By reading only. |
 | `a_laptop_that_slept_for_a_day_…` | It could take the status from before the sleep for that of the return, as the log is written first. It now waits for a status in which the node is a member after its removal. No limit or assertion has changed. | As strict, by reading: one wait is added, and the demands are the same. |
-| `default_storm` | Its 50 nodes seated 31 elders. It now has 70, and fails unless 43 are seated before the storm. The faults, their times and the load are the same. | not yet |
 | The simulator's judge of deletions, as 0.5.0 changed it | No change. It takes another section's stamp for a proof of a chunk that is taken down. | Sound. A stamp counts only if the prover's disk really had a sound copy, the asker is outside that section, and its own lists name the chunk. So five true copies are still demanded, and a liar's stamp without the bytes is still caught. |
-| `a_hit_leads_to_its_own_scan_or_else_to_the_text` | Two cases now demand the text and not an image: `Bilder/1.jpg`, which nothing tells from an unrelated `photos/1.jpg`, and `scans/1.png` while `covers/1.jpg` is there too. Three cases are new. | not yet |
 | `a_hit_leads_to_its_own_scan_or_else_to_the_text` | Two cases now demand the text and not an image: `Bilder/1.jpg`, which nothing tells from an unrelated `photos/1.jpg`, and `scans/1.png` while `covers/1.jpg` is there too. Three cases are new. | As strict: each case still demands one exact page, and the two that changed now demand what the rule says. No case has gone. |
-| `a_thief_of_the_stock_cannot_vote_as_a_volunteer_who_enrols_later`, `a_copy_from_before_the_first_start_gives_no_key_of_a_node_that_its_section_has_forgotten` | Both were expected failures that looked for a node's key in the desk's halves, which no longer make one. `a_copy_of_the_stock_has_no_volunteers_key_and_a_displaced_volunteer_gets_a_new_invite` joins two real nodes from two copies of one stock. | not yet |
-| `nor_does_one_of_a_program_that_leaves_out_the_check` | An expected failure. `no_version_names_a_purged_chunk` now demands the refusal of `save_version` too, for all three edits. | not yet |
-| `an_unlisted_file_of_three_chunks_is_rescued_whole_without_its_link`, `a_folder_without_its_journal_gives_no_withdrawn_file` | Expected failures on a folder of 0.3.0, which lacks the facts. Each is now a passing test of a folder that today's library and nodes have left. | not yet |
-| `one_journal_does_not_outvote_two_on_which_version_has_won`, `journals_that_are_evenly_split_fail_the_rescue_until_another_is_given` | Their journals now have certified states, as others no longer count. The demands are the same, and forged journals have two stricter tests. | not yet |
-| `a_name_comes_back_with_its_earlier_files_and_without_what_is_withdrawn` | The names of 9196d54 must now be reported as unproved. Their files are compared as before. | not yet |
 | `a_thief_of_the_stock_cannot_vote_as_a_volunteer_who_enrols_later`, `a_copy_from_before_the_first_start_gives_no_key_of_a_node_that_its_section_has_forgotten` | Both were expected failures that looked for a node's key in the desk's halves, which no longer make one. `a_copy_of_the_stock_has_no_volunteers_key_and_a_displaced_volunteer_gets_a_new_invite` joins two real nodes from two copies of one stock. | As strict. It also pins what is left: the second node takes a sleeper's address. |
 | `nor_does_one_of_a_program_that_leaves_out_the_check` | An expected failure. `no_version_names_a_purged_chunk` now demands the refusal of `save_version` too, for all three edits. | As strict for the library. `crafted::publish` still shows that a changed program can leave out the check. |
 | `an_unlisted_file_of_three_chunks_is_rescued_whole_without_its_link`, `a_folder_without_its_journal_gives_no_withdrawn_file` | Expected failures on a folder of 0.3.0, which lacks the facts. Each is now a passing test of a folder that today's library and nodes have left. | As strict. `a_folder_without_its_journal_gives_all_and_says_what_it_cannot_know` still pins what an old folder gives. |
 | `one_journal_does_not_outvote_two_on_which_version_has_won`, `journals_that_are_evenly_split_fail_the_rescue_until_another_is_given` | Their journals now have certified states, as others no longer count. The demands are the same, and forged journals have two stricter tests. | As strict. |
 | `a_name_comes_back_with_its_earlier_files_and_without_what_is_withdrawn` | The names of 9196d54 must now be reported as unproved. Their files are compared as before. | Weaker only as the new rule demands. The files that 0.5.0 and 0.6.0 rescue from that folder are the same. |
-| `a_new_key_in_a_backup_leaves_an_undone_withdrawal_undone` (expected failure) | Now `a_new_key_in_a_backup_takes_down_only_the_undone_withdrawals_that_it_is_told_to`, which passes, with each kind of answer. | not yet |
-| four tests of undos in `purges/old_copies.rs` | They expected the warning "This takes that down again". They now expect a refusal that names the same withdrawals, and then give `--take-down`. What ends up withdrawn is checked as before. | not yet |
-| `rebuild-takes-a-grants-name.py`, `rebuild-keeps-the-adopters-grant.py` | Now `a_rebuild_keeps_only_the_grants_that_staff_name_or_show_and_each_with_its_name` and `a_rebuilt_folder_ends_the_adopters_grant_and_withdraws_an_adopted_file`. `the_root_key_and_a_ticket_make_a_lost_folder_again` now shows the grant that it goes on to use. | not yet |
-| `a_thief_of_the_gathering_machine_cannot_have_its_own_key_signed`, `so_has_a_backup_that_follows_symbolic_links` (expected failures), `a_backup_of_the_stewards_folder_has_at_most_one_of_the_keys_for_checkpoints` | Now `a_thief_of_the_gathering_machine_gets_no_new_key_and_cannot_have_its_own_signed` and `the_stewards_machine_never_has_a_key_for_checkpoints`, which pass, and allow no key where one was allowed. | not yet |
-| `a_replaced_services_key_comes_with_its_first_checkpoint` | Its option is gone, as it needed both secret keys on one machine. `new_readers_start_from_a_checkpoint_again_once_both_new_keys_have_signed` tests the way that is left. The other tests of keys and of `sign` only give the new options. | not yet |
 | The gateway's `tests/deny.rs`, `likeness.rs` and `verdicts.rs`, and S3's tests of deny lines | Those about reading text, following lines, likeness and waiting for a search are deleted with that code. Those about what is refused and spared deny through the resolver, and demand 451 or 200 at once where they allowed 503. The expected failures of denied links, strangers' lines, unread lines, denied pages, remarks, late guesses and comments have passing successors there, in `deny_file.rs` and in `an_old_list_stops_a_gateway…`. Tests of new bytes at a denied path now expect them served, as that promise has changed. | An independent test compared the old tests' names with the new tests: as strict, but for the promise that has changed. |
 | `nothing_denied_is_served_and_nothing_spared_refused…`, `a_restarted_gateway_refuses…` | The same readers and faults, with the list changed by the commands, and cut short once. The second now has a gateway that never saw the folder. | An independent test read the new ones: they allow no wrong status, and are as strict. |
 | `deny_line_under_withdrawal`, and the like phase of the outside scenario `denied` | **Laxer:** `deny add` of a withdrawn folder fails, and must be repeated after the undo. The gateway no longer follows anything by itself. The successor demands the failure, 451 on the folder's paths throughout, and 451 for the file's link after the repeat. | It was laxer, and hid a leak. An independent test mended that: both deny during the withdrawal again, and demand 451 for the file's link straight after the undo. The scenario needs `--steward` for that, as the withdrawal spares its file: without, it failed at seed 61. |
@@ -969,11 +957,6 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `rebuild-takes-a-grants-name.py`, `rebuild-keeps-the-adopters-grant.py` | Now `a_rebuild_keeps_only_the_grants_that_staff_name_or_show_and_each_with_its_name` and `a_rebuilt_folder_ends_the_adopters_grant_and_withdraws_an_adopted_file`. `the_root_key_and_a_ticket_make_a_lost_folder_again` now shows the grant that it goes on to use. | as strict for the rule that replaces the guess |
 | `a_thief_of_the_gathering_machine_cannot_have_its_own_key_signed`, `so_has_a_backup_that_follows_symbolic_links` (expected failures), `a_backup_of_the_stewards_folder_has_at_most_one_of_the_keys_for_checkpoints` | Now `a_thief_of_the_gathering_machine_gets_no_new_key_and_cannot_have_its_own_signed` and `the_stewards_machine_never_has_a_key_for_checkpoints`, which pass, and allow no key where one was allowed. | stricter |
 | `a_replaced_services_key_comes_with_its_first_checkpoint` | Its option is gone, as it needed both secret keys on one machine. `new_readers_start_from_a_checkpoint_again_once_both_new_keys_have_signed` tests the way that is left. The other tests of keys and of `sign` only give the new options. | only a removed option's test went |
-| The gateway's `tests/deny.rs`, `likeness.rs` and `verdicts.rs`, and S3's tests of deny lines | Those about reading text, following lines, likeness and waiting for a search are deleted with that code. Those about what is refused and spared deny through the resolver, and demand 451 or 200 at once where they allowed 503. The expected failures of denied links, strangers' lines, unread lines, denied pages, remarks, late guesses and comments have passing successors there, in `deny_file.rs` and in `an_old_list_stops_a_gateway…`. Tests of new bytes at a denied path now expect them served, as that promise has changed. | not yet |
-| `nothing_denied_is_served_and_nothing_spared_refused…`, `a_restarted_gateway_refuses…` | The same readers and faults, with the list changed by the commands, and cut short once. The second now has a gateway that never saw the folder. | not yet |
-| `deny_line_under_withdrawal`, and the like phase of the outside scenario `denied` | **Laxer:** `deny add` of a withdrawn folder fails, and must be repeated after the undo. The gateway no longer follows anything by itself. The successor demands the failure, 451 on the folder's paths throughout, and 451 for the file's link after the repeat. | not yet |
-| The outside scenarios `browsing`, `searched`, `denied` and the mishap of a denied path | They write the list with `deny add`, and are judged as before. The mishap denies each new file after its version. | not yet |
-| `a_small_upload_is_answered_within_a_minute…` | No longer expected to fail, and it also demands 503. | not yet |
 | `a_leaver_needs_four_proofs_…`, `a_read_hedges_past_hung_holders_…`, `assert_leaves_beside`, `restart_starved` | Their set-ups relied on [the luck of a seed](protocol-6.md#what-the-step-showed-of-the-simulator), and now make their case. The limits are the same. | **Two were laxer:** the leaver got up to 65 s more, and `restart_starved` a minute of rest. Their old runs are back beside the new ones, and pass. The hedged read is as strict, as a hung holder is now surely asked first. So is `assert_leaves_beside`, which picks another holder only where the section would stop. A second test has compared what was put back with 0.5.0, and run it: the seeds and limits are the old ones. |
 | `the_order_at_a_source_…`, and its twin on faster links, renamed | 15 s where the busiest link needed 11 is now 15/11 of what that link needs, in three layouts. | **Laxer,** as its limit followed the run's own spread over the sources. The old runs are back beside the new ones, with 15 s and 4 s, and pass. A second test has compared what was put back with 0.5.0, and run it: the seeds and limits are the old ones. |
 | `fifty_newcomers_are_adults_…` | The limit of 3/2 is now for the mean of three layouts, and each must be under 2. **Laxer for one layout.** | **Laxer,** and it had left `cargo test`. The old run is back there with its limit, as `…_within_three_halves_…`, and takes 1.19. A second test has compared what was put back with 0.5.0, and run it: the seeds and limits are the old ones. |
@@ -981,19 +964,6 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `a_re_founding_gives_no_number_a_second_time`, `owners_hear_…_after_a_second_re_founding_too`, `a_version_skips_only_the_numbers_…` | A new name in a re-founded section now skips, and an order no longer takes a list of names. | As strict. They demand the new rule, and the orders of protocols 4 and 5 are still judged. |
 | Three tests of messages for a peer of protocol 4, and the relay's guest of 0.3.0 | That protocol is no longer spoken. `a_stopped_network_of_0_3_0_opens_in_place` has what it stored. | Only a removed feature's tests went. Messages are now checked in protocol 5. |
 | `nor_is_one_that_was_dated_just_before_a_quick_start`, `a_port_that_was_closed_before_the_start_…` | Expected failures of units that no longer decide. Each now passes on real processes, the first as `an_edit_does_not_undo_a_version_that_was_dated_before_…`. Two rows of the test of bases went, whose case `Start::base` answers before it reads a date. | Stricter. The two rows of the test of bases had a head that was already known, which one line now answers, and each edit in a row passes through it. |
-| `a_purge_spares_an_unlisted_record_whose_top_page_is_away_without_a_trace` | No search can pass it. Two tests replace it, in memory and on nodes: the record stops `--forget`, and an undo mends it. | not yet |
-| The four tests in `purges/stolen.rs`, and those of `--with-earlier-states` and `--stolen-since` elsewhere | The options are gone. The same histories now name versions and links, and expect the same files to stay. The test of a slow clock, and two of dated pages, no longer apply. `a_purge_with_earlier_states_spares_what_those_have_at_other_paths_in_the_folder` is gone, as a range covers all that its versions have under the path. | not yet |
-| Ten tests of doubted folders in `purges/old_copies.rs`, and the end of `a_link_that_was_spared_in_gathering_stays_spared_if_that_file_is_dropped` | They expected a backup to refuse, lest it purge a spared record. Their successors let it purge with `--no-copy`, and expect that record to be whole. | not yet |
-| `a_listed_record_spares_although_it_lies_inside_but_adopted_pieces_of_a_file_do_not`, and the script of adopted parts | Pieces no longer spare from the withdrawal of their file's folder either, and are named. The script's case is `parts_that_were_adopted_during_an_upload_are_hidden_with_its_file_and_purged_once_named`. | not yet |
-| `the_stewards_folder_is_synced_after_each_file_that_is_replaced` | One rename fewer, as an offline change of key notes no doubt in `withdrawals.json`. Each must still be synced. | not yet |
-| `no_history_of_takedowns_costs_another_record_a_byte_or_lifts_a_withdrawal` | Stricter: 60 steps and not 40, with undone and forgotten purges, and records that no search finds. | not yet |
-| `a_leaver_needs_four_proofs_…`, `a_read_hedges_past_hung_holders_…`, `assert_leaves_beside`, `restart_starved` | Their set-ups relied on [the luck of a seed](protocol-6.md#what-the-step-showed-of-the-simulator), and now make their case. The limits are the same. | not yet |
-| `the_order_at_a_source_…`, and its twin on faster links, renamed | 15 s where the busiest link needed 11 is now 15/11 of what that link needs, in three layouts. | not yet |
-| `fifty_newcomers_are_adults_…` | The limit of 3/2 is now for the mean of three layouts, and each must be under 2. **Laxer for one layout.** | not yet |
-| Two of `s26_…`, `repair_is_in_time_after_eight_neighbours_…` | Their nodes stop at protocol 5, which keeps their runs as they were. **The first two fail in the new layouts,** and one has a twin that is expected to fail. | not yet |
-| `a_re_founding_gives_no_number_a_second_time`, `owners_hear_…_after_a_second_re_founding_too`, `a_version_skips_only_the_numbers_…` | A new name in a re-founded section now skips, and an order no longer takes a list of names. | not yet |
-| Three tests of messages for a peer of protocol 4, and the relay's guest of 0.3.0 | That protocol is no longer spoken. `a_stopped_network_of_0_3_0_opens_in_place` has what it stored. | not yet |
-| `nor_is_one_that_was_dated_just_before_a_quick_start`, `a_port_that_was_closed_before_the_start_…` | Expected failures of units that no longer decide. Each now passes on real processes, the first as `an_edit_does_not_undo_a_version_that_was_dated_before_…`. Two rows of the test of bases went, whose case `Start::base` answers before it reads a date. | not yet |
 | `a_purge_spares_an_unlisted_record_whose_top_page_is_away_without_a_trace` | No search can pass it. Two tests replace it, in memory and on nodes: the record stops `--forget`, and an undo mends it. | An independent test: holds. The one on nodes also shows that the purge still takes the file. |
 | The four tests in `purges/stolen.rs`, and those of `--with-earlier-states` and `--stolen-since` elsewhere | The options are gone. The same histories now name versions and links, and expect the same files to stay. The test of a slow clock, and two of dated pages, no longer apply. `a_purge_with_earlier_states_spares_what_those_have_at_other_paths_in_the_folder` is gone, as a range covers all that its versions have under the path. | An independent test: as strict. Only tests of removed options went. |
 | Ten tests of doubted folders in `purges/old_copies.rs`, and the end of `a_link_that_was_spared_in_gathering_stays_spared_if_that_file_is_dropped` | They expected a backup to refuse, lest it purge a spared record. Their successors let it purge with `--no-copy`, and expect that record to be whole. | An independent test: stricter for links that this release has spared. A link that only a purge of 0.4.0 has spared no longer stops a purge, and has no successor. That is the limit "purge", and the copy keeps it. |
