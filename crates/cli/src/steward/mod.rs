@@ -49,6 +49,7 @@ use self::announce::Announcement;
 pub use self::folder::ROOT_KEY_FILE;
 pub use self::folder::{Founder, Steward, Terms};
 use self::folder::{RootKey, StewardDir, TICKET_FILE};
+#[cfg(unix)]
 pub use self::service_keys::ServiceKeys;
 use crate::console::{Console, note, program, quoted};
 use crate::{params, words};
