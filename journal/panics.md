@@ -19,4 +19,29 @@ A panic in a library costs a gateway only the request that caused it. Every othe
 
 **The trial.** A release build with the hook and without the screens answered the three mistyped dates with 500, and went on. The fuzzer found the date in it within 20 s. With the screens, 116,000 damaged requests caused no panic.
 
-**Cost.** The stripped Linux program grew from 55 MB to 71 MB, for the code that unwinds. Speed was not measured. The test programs `lab` and `liar` have no hook, and now unwind in a release build as they always did in others.
+**Cost.** The stripped Linux program grew from 55 MB to 71 MB, for the code that unwinds. It also costs about an eighth of a gateway's cached small reads: see below. The test programs `lab` and `liar` have no hook, and now unwind in a release build as they always did in others.
+
+## What unwinding costs
+
+We had guessed that it costs nothing while nothing panics. These are cached files of 16 KiB a second, on two cores of an idle machine with 32 (`lab reads --nodes 12 small,cores=2,seconds=6`). The builds took turns.
+
+| build | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| 0.5.0 | 26,700 | 24,600 | 28,100 |
+| `fe9e3b2b` | 23,600 | 21,700 | 25,900 |
+| the same with `panic = "abort"` | 27,400 | 27,400 | 27,400 |
+
+So unwinding is all of the loss, and the new rules for ranges, denials and deadlines cost nothing there. We keep it, as a request must not end a gateway.
+Not tried: link-time optimisation, with which the compiler can see that more calls never unwind.
+
+Among 600 mixed homes (`faults,rate=48,seconds=73`, then `small,cores=2,seconds=8`), three runs of each in turn gave these. No read failed, and no run was void.
+
+| | 0.5.0 | `79d29371` |
+|---|---|---|
+| p50, ms | 145, 144, 144 | 143, 144, 142 |
+| p99 | 249, 271, 248 | 262, 242, 241 |
+| the gateway's processor seconds a GiB | 13.6, 13.7, 14.1 | 14.3, 14.2, 13.5 |
+| the nodes', beyond idling | 43.7, 41.1, 40.8 | 45.0, 46.3, 45.6 |
+| cached small files a second | 30,000, 30,300, 29,100 | 23,700, 23,800, 26,600 |
+
+The nodes' figure is 11% worse. Its cause was not traced, and the whole runs took the same processor time.

@@ -1,5 +1,7 @@
 # The time that the tests take
 
+[The last section](#lanes-for-060) has today's `.ci/run`. The others are of an earlier one.
+
 `cargo test` builds each crate as one unit, optimised for size and without debug information, and runs eight tests at a time. It leaves the 50 slowest
 of its 1,069 tests to `.ci/run`, which runs its stages side by side. From nothing it now takes just under 12 minutes on four cores, where the build alone took 15.
 
@@ -66,3 +68,54 @@ then the last to end, so the other stages of the first half now run under `nice`
 
 - That most of the 22 minutes were the tests'. The build alone missed the aim.
 - That one unit for every crate is best. Cargo began the protocol's tests last, and three cores stood idle for two minutes. That crate has four.
+
+## Lanes, for 0.6.0
+
+By 0.5.0 `.ci/run` took 42 to 46 minutes, in seven waves that each waited for their slowest stage. It now takes 19 on 32 cores, from a fresh clone. No test was dropped to gain time, and none runs twice.
+
+- **The builds come first,** and the first that fails ends the run.
+- **The simulator has a quarter of the cores,** from the moment that its own build ends. Its scenarios use the `sim` profile, in which the eight longest of the first 200 took under half of the processor time.
+- **Real processes have the rest:** the suites, then all storms together, then the slow readers.
+- **Each test on real processes has its own process, ports and process ids** (`.ci/apart.py`), and the longest start first.
+- **Tools and earlier releases' programs are kept** in the user's cache. On a machine without them, add their builds: the three releases take 53 minutes of the processor.
+
+This is the first run, of `fe9e3b2b`, in seconds. A build for Windows ran beside its first seven minutes.
+
+| stage | from | to | processor |
+|---|---|---|---|
+| `format` | 2 | 6 | 4 |
+| `last_releases` | 7 | 7 | 0 |
+| `texts` | 7 | 20 | 7 |
+| `build_simulator` | 7 | 180 | 927 |
+| `fuzz_seeds` | 7 | 326 | 536 |
+| `lints` | 7 | 362 | 716 |
+| `release_build` | 7 | 491 | 2549 |
+| `build_tests` | 7 | 522 | 3054 |
+| `sweep` | 180 | 838 | 825 |
+| `scenarios` | 180 | 1049 | 4434 |
+| `known_bugs` | 522 | 633 | 40 |
+| `other_tests` | 522 | 697 | 54 |
+| `system_tests` | 522 | 747 | 769 |
+| `unit_tests` | 522 | 753 | 464 |
+| `network_tests` | 522 | 843 | 3558 |
+| `default_storm` | 843 | 903 | 331 |
+| `liars` | 843 | 907 | 99 |
+| `smoke` | 843 | 955 | 165 |
+| `router_tests` | 843 | 964 | 258 |
+| `upgrade` | 843 | 969 | 275 |
+| `storms` | 843 | 1017 | 646 |
+| `slow_readers` | 1017 | 1126 | 81 |
+
+| option | outcome |
+|---|---|
+| `cargo nextest` | Not tried. It is one more tool to build, and would need a wrapper for the namespaces all the same. A runner for `cargo test` is 80 lines, and CI still calls the README's command. |
+| The scenarios in the tests' own build, on eight cores | 198 of 810 had ended after ten minutes, beside other work. |
+| The routers' tests among the other system tests | At a load of 500, writes outran a newcomer in one, which is a known bug. They used to run one at a time, by a lock that separate processes do not share. They now go with the storms, which leave half of the cores idle. |
+
+That crowded trial also failed `a_laptop_that_slept_for_a_day…`, with the laptop's old zone. By reading, the test took a status from before the sleep, and [it now waits for the new one](changed-tests.md#for-060). All 428 network tests and all storms passed at that load.
+
+`cargo test` no longer keeps to eight tests at a time. In a fresh clone on 24 cores it took 881 s, of which 398 were the build, and 96 minutes of the processor (one run). An outside run of 0.5.0 on as many cores had taken 29 minutes. Four cores were not timed again.
+
+**Wrong guesses.** We took the scenarios for the lesser half, but they need more of the processor than all network tests. And separate process ids are not enough: libfaketime names its shared memory by them, so `/dev/shm` must be separate too.
+
+**What is left.** The builds are nearly half of the time. The two longest scenarios take nine minutes of a core each, also when optimised, and share their cores with one that uses all eight.
