@@ -322,8 +322,12 @@ impl JournalFile {
     }
 
     fn open_database(&self) -> Result<Database, redb::Error> {
-        let database = open_from_disk(&self.path)?;
-        // It is closed after a failed write, and a backup may have been written over it since.
+        // It is closed after a failed write, and a backup may have been written over it since, or half of one.
+        let database = open_from_disk(&self.path).map_err(|error| {
+            let was_open = self.next > 0;
+            let error = redb::Error::from(error);
+            if was_open && is_damage(&error) { watched::overwritten().into() } else { error }
+        })?;
         if let Some(mark) = &self.mark
             && !mark.is_borne_out(latest(&database.begin_read()?, "mark")?)
         {
@@ -490,13 +494,16 @@ pub(crate) fn explain(path: &Path) -> impl Fn(redb::Error) -> StoreError {
         redb::Error::Io(error) if error.get_ref().is_some_and(|it| it.is::<codec::Malformed>()) => {
             StoreError::Unfamiliar(path.into(), error.to_string())
         }
-        // That is how redb reports a file which is not a database at all, or has lost its end.
-        redb::Error::Io(error) if !matches!(error.kind(), InvalidData | UnexpectedEof) => {
-            StoreError::at(path)(error)
-        }
-        error @ (redb::Error::Io(_) | redb::Error::Corrupted(_)) => {
-            StoreError::Damaged(path.into(), error.to_string())
-        }
+        error if is_damage(&error) => StoreError::Damaged(path.into(), error.to_string()),
+        redb::Error::Io(error) => StoreError::at(path)(error),
         error => StoreError::Unfamiliar(path.into(), error.to_string()),
+    }
+}
+
+fn is_damage(error: &redb::Error) -> bool {
+    match error {
+        // That is how redb reports a file which is not a database at all, or has lost its end.
+        redb::Error::Io(error) => matches!(error.kind(), InvalidData | UnexpectedEof),
+        error => matches!(error, redb::Error::Corrupted(_)),
     }
 }

@@ -37,8 +37,14 @@ impl WatchedFile {
 
     fn check(&self) -> Result<MutexGuard<'_, Header>, BackendError> {
         let (header, mut found) = (self.header.lock().expect("nothing panics under it"), [0; _]);
-        self.file.read(0, &mut found)?;
-        if found == *header { Ok(header) } else { Err(BackendError::Io(overwritten())) }
+        match self.file.read(0, &mut found) {
+            Ok(()) if found == *header => Ok(header),
+            // A program that copies first empties the file.
+            Err(BackendError::Io(error)) if error.kind() != ErrorKind::UnexpectedEof => {
+                Err(BackendError::Io(error))
+            }
+            _ => Err(BackendError::Io(overwritten())),
+        }
     }
 }
 
@@ -53,8 +59,8 @@ impl StorageBackend for WatchedFile {
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
-        self.file.read(offset, out)?;
-        self.check().map(drop)
+        let read = self.file.read(offset, out);
+        self.check().and(read)
     }
 
     fn set_len(&self, len: u64) -> Result<(), BackendError> {

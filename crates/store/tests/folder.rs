@@ -841,6 +841,30 @@ fn a_backup_that_is_written_over_an_open_journal_is_left_whole_and_is_a_copy() {
     }
 }
 
+/// A node ends at a damaged journal, and tells its owner to give its key up. After any other failure it waits.
+#[test]
+fn a_journal_that_a_backup_is_still_being_written_over_is_not_called_damaged() {
+    let vote = [Record::Vote(Logged::Abstained)];
+    for written_bytes in [0, 100, 4096] {
+        let scratch = tempdir().unwrap();
+        let dir = scratch.path().join("node");
+        vote_in(&dir);
+        shell(scratch.path(), "cp -pR node backup");
+        let mut store = Store::open(&dir, None).unwrap();
+        (0..20).for_each(|_| store.journal.append(&vote).unwrap());
+        let begun = format!("head -c {written_bytes} backup/journal.redb >node/journal.redb");
+        shell(scratch.path(), &begun);
+        // The first failure closes the database.
+        for _ in 0..2 {
+            let written = store.journal.append(&vote);
+            assert!(matches!(written, Err(StoreError::Io(..))), "{written_bytes}: {written:?}");
+        }
+        shell(scratch.path(), "cp -R backup/. node");
+        drop(store);
+        assert!(Store::open(&dir, None).unwrap().journal.load().unwrap().is_copy);
+    }
+}
+
 #[test]
 fn a_file_that_a_start_can_neither_use_nor_move_counts_as_set_aside() {
     let ((dir, store), (address, chunk)) = (fresh(), chunk(100));
