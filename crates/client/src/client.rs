@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, join_all, try_join_all};
 use futures_util::{StreamExt, stream};
-use sectionstore_net::{Answered, Config, Publishing, Scanning, Transport};
+use sectionstore_net::{Answered, Config, Publishing, Reading, Scanning, Transport};
 use sectionstore_protocol::chunk::{BadChunk, Chunk};
 use sectionstore_protocol::client::{
     Client as Machine, OpId, OpOutcome, ReadError, WriteError, WriteOptions, WriteProof,
@@ -36,7 +36,9 @@ use crate::error::blocking;
 use crate::map_file::MapFile;
 use crate::patience::Patience;
 use crate::proofs::{ProofLog, Remembering};
-use crate::{ChunkSource, Error, Publisher, Reader, Sink, Stats};
+use crate::reader::MANIFEST_RANGE;
+use crate::traffic::Traffic;
+use crate::{ChunkSource, Class, Error, Publisher, Reader, Sink, Stats, TrafficLeft};
 
 /// Lookups under way at once, each of which may open a connection. This many cover 400 sections in
 /// a few round trips.
@@ -83,9 +85,11 @@ pub struct Client {
     has_asked: Arc<OnceCell<()>>,
     had_roots_notice: bool,
     delay_micros: Arc<AtomicU64>,
+    traffic: Traffic,
     map_file: Option<Arc<MapFile>>,
     pub(crate) scanning: Scanning,
     publishing: Publishing,
+    reading: Reading,
     /// What its readers ask, if not the client itself.
     source: Option<Arc<dyn ChunkSource>>,
     pub(crate) patience: Option<Arc<Patience>>,
@@ -137,6 +141,7 @@ impl Client {
         (config.notices, config.spreads_notices) = (machine.notices().clone(), spreads_notices);
         let map_file = map_file.filter(|_| spreads_notices);
         let (scanning, publishing) = (config.scanning.clone(), config.publishing.clone());
+        let reading = config.reading.clone();
         let mut transports = vec![Transport::bind(config).await.map_err(cannot_start)?];
         for _ in 1..endpoints {
             transports.push(transports[0].sibling(entropy()?.into()).await.map_err(cannot_start)?);
@@ -147,6 +152,7 @@ impl Client {
         let (endpoints, proofs) = (Endpoints::new(transports), ProofLog::new(network.clone()));
         let driver = Driver::new(machine, endpoints, proofs, map_file.clone());
         let delay_micros = driver.delay_micros.clone();
+        let traffic = driver.traffic.clone();
         tokio::spawn(driver.run(queue));
         Ok(Self {
             cleared: Arc::default(),
@@ -156,9 +162,11 @@ impl Client {
             has_asked: Arc::default(),
             had_roots_notice,
             delay_micros,
+            traffic,
             map_file: map_file.map(Arc::new),
             scanning,
             publishing,
+            reading,
             source: None,
             patience: None,
         })
@@ -233,13 +241,39 @@ impl Client {
     /// what is to go into a version.
     pub fn record_publisher(&self, grant: Grant) -> Result<Publisher, Error> {
         if !grant.verify(&self.network) {
-            return Err(Error::ForeignGrant);
+            let writes_nothing = grant.is_for_reading(&self.network);
+            return Err(if writes_nothing { Error::ReadingGrant } else { Error::ForeignGrant });
         }
         self.publishing.set(grant.clone());
         let sink = StampingClient { client: self.clone(), grant, survey: Default::default() };
         let mut publisher = Publisher::new(Arc::new(sink));
         publisher.saves_records = true;
         Ok(publisher)
+    }
+
+    /// Shows the nodes `grant` with its [classed reads](ChunkSource::read_as), so that those for people may borrow from
+    /// their allowances. It may be one that writes nothing. A connection keeps the first that it has shown.
+    pub fn show_grant(&self, grant: Grant) -> Result<(), Error> {
+        if !grant.is_for_reading(&self.network) && !grant.verify(&self.network) {
+            return Err(Error::ForeignGrant);
+        }
+        self.reading.set(grant);
+        Ok(())
+    }
+
+    async fn read_chunk(
+        &self,
+        class: Option<Class>,
+        address: Address,
+        range: Option<Range<u32>>,
+        len: u32,
+    ) -> Result<Bytes, Error> {
+        match self.op(move |machine, now| machine.read_as(now, class, address, range, len)).await? {
+            OpOutcome::Read(Ok(bytes)) => Ok(bytes),
+            OpOutcome::Read(Err(ReadError::Unavailable)) => Err(Error::Unavailable(address)),
+            OpOutcome::Read(Err(ReadError::Allowance { wait })) => Err(Error::Allowance { wait }),
+            other => unreachable!("a read ended in {other:?}"),
+        }
     }
 
     /// Saves one chunk, and gives the proof of it. See [`WriteOptions`] for `ask_first`.
@@ -672,13 +706,29 @@ impl ChunkSource for Client {
         range: Option<Range<u32>>,
         len: u32,
     ) -> BoxFuture<'_, Result<Bytes, Error>> {
-        Box::pin(async move {
-            match self.op(move |machine, now| machine.read(now, address, range, len)).await? {
-                OpOutcome::Read(Ok(bytes)) => Ok(bytes),
-                OpOutcome::Read(Err(ReadError::Unavailable)) => Err(Error::Unavailable(address)),
-                other => unreachable!("a read ended in {other:?}"),
-            }
-        })
+        Box::pin(self.read_chunk(None, address, range, len))
+    }
+
+    fn read_as(
+        &self,
+        class: Class,
+        address: Address,
+        range: Option<Range<u32>>,
+        len: u32,
+    ) -> BoxFuture<'_, Result<Bytes, Error>> {
+        Box::pin(self.read_chunk(Some(class), address, range, len))
+    }
+
+    fn read_manifest_as(
+        &self,
+        class: Class,
+        address: Address,
+    ) -> BoxFuture<'_, Result<Bytes, Error>> {
+        self.read_as(class, address, Some(MANIFEST_RANGE), 0)
+    }
+
+    fn traffic_left(&self) -> TrafficLeft {
+        self.traffic.left()
     }
 }
 

@@ -12,7 +12,7 @@ use sectionstore_protocol::io::{CallId, CallResult, NetOp, Progress};
 use sectionstore_protocol::lookup::Directions;
 use sectionstore_protocol::map::{Correction, Fork};
 use sectionstore_protocol::notice::Takedowns;
-use sectionstore_protocol::wire::{Call, Refusal, Reply, Request, Response, verify_ahead};
+use sectionstore_protocol::wire::{Call, Refusal, Reply, Response, verify_ahead};
 use sectionstore_protocol::{Notices, Peer, Time};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -22,6 +22,7 @@ use crate::client::entropy;
 use crate::endpoints::Endpoints;
 use crate::map_file::MapFile;
 use crate::proofs::ProofLog;
+use crate::traffic::Traffic;
 
 /// A client that is killed must verify again what it learnt in this time, and no more.
 const SAVE_EVERY: Duration = Duration::from_secs(10);
@@ -47,6 +48,7 @@ pub(crate) struct Driver {
     pub endpoints: Endpoints,
     /// The latest [`ChunkSource::delay`](crate::ChunkSource::delay), for those who cannot wait for this task.
     pub delay_micros: Arc<AtomicU64>,
+    pub traffic: Traffic,
     notices: watch::Receiver<Notices>,
     takedowns: Takedowns,
     /// The questions to stable contacts that are under way.
@@ -88,6 +90,7 @@ impl Driver {
             asking: JoinSet::new(),
             endpoints,
             delay_micros: Arc::default(),
+            traffic: Traffic::default(),
             proofs,
             epoch: Instant::now(),
             ops: HashMap::new(),
@@ -283,7 +286,7 @@ impl Driver {
                     check_receipt(&response);
                     verify(proofs.verify_ahead(response).await)
                 };
-                let is_read = matches!(call.request, Request::Read { .. });
+                let is_read = call.request.read().is_some();
                 let reports = is_read.then(|| self.reports.0.clone());
                 self.endpoints.towards(&to.key).call(id, to, call, timeout, reports, then);
             } else {
@@ -294,6 +297,8 @@ impl Driver {
             // What the machine sees may be the nodes' delay too, and so counts half.
             let delay = self.endpoints.lag().max(self.machine.delay() / 2);
             self.delay_micros.store(delay.as_micros() as u64, Relaxed);
+            let now = self.now();
+            self.traffic.follow(|| self.machine.traffic_left(now));
             if let Some(done) = self.ops.remove(&id) {
                 answer(done, outcome);
             }

@@ -3,6 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use sectionstore_protocol::client::{PublishError, WriteError};
 use sectionstore_protocol::io::CallError;
@@ -34,6 +35,12 @@ pub enum Error {
         "unavailable: no node has chunk {0} now; check that the link and the ticket belong together, or try again later"
     )]
     Unavailable(Address),
+    /// Nodes have the chunk, and their owners' monthly limits leave nothing for this read until `wait` is over.
+    #[error(
+        "the volunteers' allowances of traffic are used up for now: there is more in {}",
+        roughly(*wait)
+    )]
+    Allowance { wait: Duration },
     #[error("chunk {0} belongs to a record that has been taken down")]
     TakenDown(Address),
     /// A stream cannot be saved, as this chunk of it is taken down.
@@ -123,6 +130,8 @@ pub enum Error {
     Call(CallError),
     #[error("this grant is for another network: ask this network's steward for one")]
     ForeignGrant,
+    #[error("this grant is only for a gateway's reads: ask the steward for one that writes")]
+    ReadingGrant,
     #[error("this ticket names an impossible network: {0}")]
     Ticket(BadParams),
     #[error("cannot start a client: {0}")]
@@ -184,6 +193,16 @@ pub enum Flaw {
     Name(String),
     #[error("holds names twice or out of order: ask the publisher for another link")]
     Order,
+}
+
+/// A wait, rounded up.
+pub(crate) fn roughly(wait: Duration) -> String {
+    match wait.as_secs().div_ceil(60) {
+        ..=1 => "a minute".into(),
+        minutes @ ..=120 => format!("{minutes} minutes"),
+        minutes @ ..=2880 => format!("{} hours", minutes.div_ceil(60)),
+        minutes => format!("{} days", minutes.div_ceil(24 * 60)),
+    }
 }
 
 fn first_path(left_out: &[(PathBuf, Error)]) -> &Path {

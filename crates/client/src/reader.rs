@@ -11,6 +11,8 @@ use futures_util::stream::{self, BoxStream, FuturesUnordered};
 use futures_util::{StreamExt, TryStreamExt};
 use quick_cache::sync::Cache;
 use sectionstore_protocol::Address;
+use sectionstore_protocol::client::TrafficLeft;
+use sectionstore_protocol::wire::Class;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::file::{Shape, Span};
@@ -32,6 +34,9 @@ const LONG_BACKLOG: usize = 100_000;
 /// The most that [`Reader::spans`] gives. They take 7 KiB, and cover 128 MiB as a rule.
 const SPANS_AT_ONCE: usize = 128;
 
+/// All of a manifest, and a byte more.
+pub(crate) const MANIFEST_RANGE: Range<u32> = 0..manifest::MAX_BYTES as u32 + 1;
+
 /// Where a [`Reader`] gets chunks: a [`Client`](crate::Client), or a cache in front of one.
 pub trait ChunkSource: Send + Sync {
     /// The network's chunk size.
@@ -49,7 +54,32 @@ pub trait ChunkSource: Send + Sync {
 
     /// A chunk that is named as a manifest, or enough of it to show that it is too long for one.
     fn read_manifest(&self, address: Address) -> BoxFuture<'_, Result<Bytes, Error>> {
-        self.read(address, Some(0..manifest::MAX_BYTES as u32 + 1), 0)
+        self.read(address, Some(MANIFEST_RANGE), 0)
+    }
+
+    /// [`Self::read`] for one `class` of a gateway's readers. The nodes' allowances put people first.
+    fn read_as(
+        &self,
+        _class: Class,
+        address: Address,
+        range: Option<Range<u32>>,
+        len: u32,
+    ) -> BoxFuture<'_, Result<Bytes, Error>> {
+        self.read(address, range, len)
+    }
+
+    /// The same for [`Self::read_manifest`].
+    fn read_manifest_as(
+        &self,
+        _class: Class,
+        address: Address,
+    ) -> BoxFuture<'_, Result<Bytes, Error>> {
+        self.read_manifest(address)
+    }
+
+    /// What the nodes' allowances have left for those reads. It asks nobody.
+    fn traffic_left(&self) -> TrafficLeft {
+        TrafficLeft::default()
     }
 
     /// How long replies have lately waited for this machine's own link or processor. Asking for more

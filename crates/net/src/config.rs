@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use sectionstore_protocol::{Network, Notices, Peer, Release, SecretKey};
 
 use crate::meter::Meter;
-use crate::pass::Publishing;
+use crate::pass::{Publishing, Reading};
 
 /// iroh's tables hold 114,688 keys in 12 MiB, and then double. One source needs 95 minutes for it.
 const HANDSHAKES_PER_ENDPOINT: usize = 100_000;
@@ -79,6 +79,8 @@ pub struct Config {
     pub scanning: Scanning,
     /// For a client that uploads.
     pub publishing: Publishing,
+    /// For a gateway.
+    pub reading: Reading,
 }
 
 impl Config {
@@ -101,6 +103,7 @@ impl Config {
             handshakes,
             scanning: Scanning::default(),
             publishing: Publishing::default(),
+            reading: Reading::default(),
         }
     }
 

@@ -8,8 +8,8 @@
 use bytes::Bytes;
 use sectionstore_protocol::codec;
 use sectionstore_protocol::wire::{
-    Call, Forwarded, MAX_CONTROL_BYTES, Note, Priority, Reply, Request, Response, Versioned,
-    custody,
+    Call, Forwarded, MAX_CONTROL_BYTES, Note, Priority, ReadAnswer, Reply, Request, Response,
+    Versioned, custody,
 };
 
 use crate::fault::Fault;
@@ -48,6 +48,11 @@ impl FrameMessage for Reply {
                 Some(&mut slice.encoded)
             }
             Response::Custody(custody::Response::Chunk(chunk)) => Some(&mut chunk.bytes),
+            Response::Metered(metered) => match &mut metered.answer {
+                ReadAnswer::Whole(bytes) => Some(bytes),
+                ReadAnswer::Slice(slice) => Some(&mut slice.encoded),
+                ReadAnswer::Absent | ReadAnswer::Refused(_) => None,
+            },
             _ => None,
         }
     }

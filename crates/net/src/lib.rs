@@ -13,7 +13,7 @@
 //! - All that a peer can make us hold has a bound. A request for which there is no room is
 //!   answered with `Refusal::Busy`, and never reaches the machine.
 //! - Strangers share their part by source address, so a flood mostly crowds out itself.
-//! - A stranger for whom the month's allowance has no chunk is answered with `Refusal::Busy` too.
+//! - A stranger for whom the month's allowance has no chunk is answered with `Refusal::Allowance`.
 //! - Packets go only to peers: to the sockets in their `Reach`, to those that they name while
 //!   punching a hole, and to the relays and contacts that the network names. No public service is contacted.
 //! - A client has a home punch a hole before it dials. A connection that begins at a relay even so
@@ -74,7 +74,7 @@ mod turns;
 
 pub use config::{Config, PartyRole, Scanning, listen_near};
 pub use meter::{Books, Meter};
-pub use pass::Publishing;
+pub use pass::{Publishing, Reading};
 pub use places::{Place, Places};
 pub use progress::Reports;
 pub use quic::buffer::small_buffer_warning;

@@ -7,8 +7,9 @@
 
 use std::time::Duration;
 
-use sectionstore_protocol::allowance::Allowance;
+use sectionstore_protocol::allowance::{Allowance, Reader, read_bytes};
 use sectionstore_protocol::io::Source;
+use sectionstore_protocol::wire::Response;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -32,8 +33,6 @@ pub struct Books {
     pub allowance: Allowance,
     /// Under a limit, messages wait once the count has reached this. Votes and probes do not.
     pub credit: u64,
-    /// The month's bytes of chunks for strangers.
-    pub served: u64,
     /// Bytes of messages since the connections were last read.
     unread: u64,
 }
@@ -49,9 +48,8 @@ pub(crate) struct TrustedUpload {
 
 impl Drop for TrustedUpload {
     fn drop(&mut self) {
-        self.meter.0.send_if_modified(|books| {
-            books.allowance.end_upload(self.source, self.bytes, self.has_grant, self.is_stored);
-            false
+        self.meter.quietly(|allowance| {
+            allowance.end_upload(self.source, self.bytes, self.has_grant, self.is_stored);
         });
     }
 }
@@ -101,51 +99,39 @@ impl Meter {
         self.update(|books| books.unread = 0);
     }
 
-    /// Those who wait hear of it at the end of the next reading.
-    pub(crate) fn count(&self, stranger: Option<Source>, bytes: u64) {
+    /// Changes the allowance. Those who wait hear of it at the end of the next reading.
+    fn quietly<T>(&self, change: impl FnOnce(&mut Allowance) -> T) -> T {
+        let mut result = None;
         self.0.send_if_modified(|books| {
-            books.allowance.count(stranger, bytes);
+            result = Some(change(&mut books.allowance));
             false
         });
+        result.expect("the change has run")
+    }
+
+    pub(crate) fn count(&self, stranger: Option<Source>, bytes: u64) {
+        self.quietly(|allowance| allowance.count(stranger, bytes));
     }
 
     /// See [`Allowance::excuse_dialled`].
     pub(crate) fn excuse_dialled(&self, bytes: u64) -> bool {
-        let mut is_excused = false;
-        self.0.send_if_modified(|books| {
-            is_excused = books.allowance.excuse_dialled(bytes);
-            false
-        });
-        is_excused
+        self.quietly(|allowance| allowance.excuse_dialled(bytes))
     }
 
     /// See [`Allowance::excuse_news`].
     pub(crate) fn excuse_news(&self) {
-        self.0.send_if_modified(|books| {
-            books.allowance.excuse_news();
-            false
-        });
+        self.quietly(Allowance::excuse_news);
     }
 
-    /// Whether a stranger may be sent so many `bytes` of a chunk.
-    pub(crate) fn give(&self, source: Source, bytes: u64) -> bool {
-        let mut is_given = false;
-        self.0.send_if_modified(|books| {
-            is_given = books.allowance.give(source, bytes);
-            books.served += if is_given { bytes } else { 0 };
-            false
-        });
-        is_given
+    /// See [`Allowance::ration`].
+    pub(crate) fn ration(&self, reader: Reader, response: Response) -> Response {
+        let chunk_bytes = read_bytes(&response);
+        self.quietly(|allowance| allowance.ration(reader, response, chunk_bytes))
     }
 
     /// The room that a stranger is [offered](Allowance::offer) for a chunk.
     pub(crate) fn offer(&self, source: Source, chunk_bytes: u64) -> u64 {
-        let mut room = 0;
-        self.0.send_if_modified(|books| {
-            room = books.allowance.offer(source, chunk_bytes);
-            false
-        });
-        room
+        self.quietly(|allowance| allowance.offer(source, chunk_bytes))
     }
 
     /// A stranger has announced an upload of so many `bytes`.
@@ -155,27 +141,17 @@ impl Meter {
         bytes: u64,
         has_grant: bool,
     ) -> Option<TrustedUpload> {
-        let mut is_trusted = false;
-        self.0.send_if_modified(|books| {
-            is_trusted = books.allowance.trust_upload(source, bytes, has_grant);
-            false
-        });
-        is_trusted.then(|| TrustedUpload {
-            meter: self.clone(),
-            source,
-            bytes,
-            has_grant,
-            is_stored: false,
+        self.quietly(|allowance| allowance.trust_upload(source, bytes, has_grant)).then(|| {
+            TrustedUpload { meter: self.clone(), source, bytes, has_grant, is_stored: false }
         })
     }
 
     /// The node has answered a stranger with so many bytes, which are no chunk, and has `stored` so
     /// many of its. Neither is rubbish, as far as the source's share goes.
     pub(crate) fn served(&self, source: Source, answer: u64, stored: Option<u64>) {
-        self.0.send_if_modified(|books| {
-            stored.into_iter().for_each(|bytes| books.allowance.accept(source, bytes));
-            books.allowance.answer(source, answer);
-            false
+        self.quietly(|allowance| {
+            stored.into_iter().for_each(|bytes| allowance.accept(source, bytes));
+            allowance.answer(source, answer);
         });
     }
 

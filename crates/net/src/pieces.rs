@@ -25,7 +25,7 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 /// Whether the reply to `request` can be had in pieces. It must be the same each time.
 pub fn can_be_cut(request: &Request) -> bool {
-    matches!(request, Request::Read { .. })
+    request.read().is_some()
 }
 
 /// The call in a frame's two parts, and the offset of the piece that it asks for, if it does.

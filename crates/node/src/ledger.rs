@@ -54,7 +54,8 @@ impl Month {
     }
 
     pub(crate) fn of(books: &Books) -> Self {
-        Self { used: books.allowance.used(), served: books.served }
+        let allowance = &books.allowance;
+        Self { used: allowance.used(), served: allowance.served() }
     }
 }
 
@@ -127,15 +128,17 @@ impl TrafficLedger {
                 let used = used + ahead.map_or(0, |(_, before)| books.allowance.used() - before);
                 let ended = month.replace((name, used));
                 months.extend(ended.map(|(name, _)| (name, Month::of(books))));
-                (books.allowance, books.served) = (Allowance::new(None, used, hours_left), served);
+                books.allowance = Allowance::new(None, used, hours_left).after_readers(served);
                 (books.credit, *write_at) = (0, used + LEASE_BYTES.0);
             }
             if books.allowance.limit != limit {
                 // As after a restart. One source may have had more of this hour than the new limit has for all.
-                books.allowance = Allowance::new(limit, books.allowance.used(), hours_left);
+                let Month { used, served } = Month::of(books);
+                books.allowance = Allowance::new(limit, used, hours_left).after_readers(served);
                 (books.credit, *write_at) = (0, 0);
             }
             books.allowance.set_hours_left(hours_left);
+            books.allowance.seconds_into_hour = now.as_second().rem_euclid(3600) as u32;
         });
         let used = self.meter.look(|books| books.allowance.used());
         if used >= self.write_at {
@@ -257,7 +260,7 @@ mod tests {
     async fn a_first_date_in_the_future_does_not_hold_the_allowance_until_then() {
         let dir = tempfile::tempdir().unwrap();
         let mut ledger = TrafficLedger::open(dir.path().into(), LIMIT).await.unwrap();
-        ledger.months = [("2200-01".to_owned(), Month { used: 700, served: 0 })].into();
+        ledger.months = [("2200-01".to_owned(), Month { used: 700, ..Month::default() })].into();
         ledger.month = None;
         ledger.follow(at("2101-01-09T12:00"), LIMIT).await;
         assert_eq!(ledger.meter.look(Month::of).used, 0);

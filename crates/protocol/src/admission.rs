@@ -133,6 +133,14 @@ impl Statement for Granted {
     const PURPOSE: &'static str = "grant";
 }
 
+/// What the steward signs for a grant that writes nothing. No node takes its stamp on a chunk.
+#[derive(Serialize)]
+struct GrantedReads(PublicKey);
+
+impl Statement for GrantedReads {
+    const PURPOSE: &'static str = "grant-reads";
+}
+
 #[derive(Serialize)]
 struct Stamped(Address);
 
@@ -150,6 +158,18 @@ impl Grant {
     pub fn issue(network: &Network, steward: &StewardKey, key: SecretKey) -> Self {
         let signature = network.sign(&steward.secret, &Granted(key.public()));
         Self { key, issuer: steward.issuer, signature, name: None }
+    }
+
+    /// Makes one that writes nothing. A gateway shows it to the nodes, so that its people may borrow from their allowances.
+    pub fn issue_for_reading(network: &Network, steward: &StewardKey, key: SecretKey) -> Self {
+        let signature = network.sign(&steward.secret, &GrantedReads(key.public()));
+        Self { key, issuer: steward.issuer, signature, name: None }
+    }
+
+    /// Whether a steward of this network has [made it so](Self::issue_for_reading). It may have been revoked since.
+    pub fn is_for_reading(&self, network: &Network) -> bool {
+        self.issuer.verify(network)
+            && network.verify(&self.issuer.key, &GrantedReads(self.public()), &self.signature)
     }
 
     /// Lets the grant publish versions of `name` too. `steward` must be the key that has issued it.
@@ -221,7 +241,7 @@ impl Grant {
         StampedVersion { stamp: self.stamp(network, version.address()), version }
     }
 
-    /// Whether a steward of this network signed it. It may have been revoked since.
+    /// Whether a steward of this network signed it for writing. It may have been revoked since.
     #[track_caller]
     pub fn verify(&self, network: &Network) -> bool {
         let key = self.key.public();
@@ -275,6 +295,15 @@ impl Stamp {
         self.issuer.verify(network)
             && network.verify_cached(&self.issuer.key, &Granted(self.publisher), &self.grant)
             && network.verify(&self.publisher, &Stamped(address), &self.signature)
+    }
+
+    /// The same, but a grant that writes nothing will do too.
+    pub fn verify_for_reading(&self, network: &Network, address: Address) -> bool {
+        let (steward, key) = (&self.issuer.key, self.publisher);
+        self.issuer.verify(network)
+            && (network.verify_cached(steward, &GrantedReads(key), &self.grant)
+                || network.verify_cached(steward, &Granted(key), &self.grant))
+            && network.verify(&key, &Stamped(address), &self.signature)
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::iter::Sum;
 use std::ops::{AddAssign, Sub};
 
+use sectionstore_protocol::allowance::read_bytes;
 use sectionstore_protocol::io::CallId;
 use sectionstore_protocol::wire::{
     Call, MAX_CONTROL_BYTES, Note, NoteBody, Priority, Reply, Request, Response, custody,
@@ -69,9 +70,7 @@ impl Message {
                 _,
             ) => chunk.bytes.len(),
             (Some(Request::Forward { request, .. }), _) => request.chunk_bytes(),
-            (_, Some(Response::Whole(bytes))) => bytes.len(),
-            (_, Some(Response::Slice(slice))) => slice.encoded.len(),
-            (_, Some(Response::Custody(custody::Response::Chunk(chunk)))) => chunk.bytes.len(),
+            (_, Some(response)) => read_bytes(response).unwrap_or(0) as usize,
             _ => 0,
         }
     }
@@ -150,7 +149,7 @@ impl From<&Request> for Kind {
             Request::Publish(_) | Request::BringBack(_) => Self::MemberRequest,
             Request::OwnVotes => Self::OwnVotes,
             Request::Confirm { .. } | Request::Consent | Request::ConsentTo(_) => Self::Confirm,
-            Request::Read { .. } => Self::Read,
+            Request::Read { .. } | Request::ReadAs(_) => Self::Read,
             Request::Write { .. }
             | Request::Custody(
                 custody::Request::Store { .. } | custody::Request::StoreVouched { .. },

@@ -119,7 +119,7 @@ fn joiner_shuts_out_its_section() -> Result<()> {
     hours_left();
     let used = Allowance::new(Some(LEAST_BYTES), 0, 1).usable() / 100 * 75;
     fs::create_dir(shell.path("node"))?;
-    let months = serde_json::json!({ Month::now(): Month { used, served: 0 } });
+    let months = serde_json::json!({ Month::now(): Month { used, ..Month::default() } });
     shell.write("node/traffic.json", months.to_string());
     let line = format!("node --dir node --invite invite --monthly-traffic {LEAST_BYTES}");
     let _node = shell.spawn(&line, "log");
@@ -138,7 +138,7 @@ fn a_node_that_runs_low_refuses_readers_then_steps_aside_and_comes_back() -> Res
     let node = network.nodes()?.remove(3);
     hours_left();
     let node = crash(&network, &node, || {
-        let months = serde_json::json!({ Month::now(): Month { used: USED, served: 0 } });
+        let months = serde_json::json!({ Month::now(): Month { used: USED, ..Month::default() } });
         Ok(fs::write(node.dir.join("traffic.json"), months.to_string())?)
     })?;
     await_status(&node, "its return", is_adult)?;
@@ -147,7 +147,7 @@ fn a_node_that_runs_low_refuses_readers_then_steps_aside_and_comes_back() -> Res
 
     let status = limit(&network, &node, just_above(Level::SteppingAside, USED + 50 * MIB))?;
     assert_eq!(status.traffic.level, Level::Low);
-    assert_eq!(stranger(3)?.read(chunk), Some(Response::Refused(Refusal::Busy)));
+    assert!(is_short(stranger(3)?.read(chunk)));
     // It still does its part.
     let (_, later) = network.fill(3, 500_000, 7)?;
     network.await_listing()?;
@@ -185,7 +185,7 @@ fn one_source_gets_half_of_the_hour_and_is_shut_out_if_it_goes_on() -> Result<()
     let mut read = 0;
     for _ in 0..3 {
         let mut greedy = Stranger::new(&network, &node, 2)?;
-        while greedy.read(chunk) != Some(Response::Refused(Refusal::Busy)) {
+        while !is_short(greedy.read(chunk)) {
             read += MIB;
             assert!(read <= HOUR / 2 + MIB);
         }
@@ -203,6 +203,10 @@ fn one_source_gets_half_of_the_hour_and_is_shut_out_if_it_goes_on() -> Result<()
     assert!(read + uploads as u64 * MIB < HOUR * 4 / 5, "{read} and {uploads}");
     assert!(matches!(Stranger::new(&network, &node, 4)?.read(chunk), Some(Response::Whole(_))));
     Ok(())
+}
+
+fn is_short(answer: Option<Response>) -> bool {
+    matches!(answer, Some(Response::Refused(Refusal::Allowance { .. })))
 }
 
 /// One who calls a node from an address of its own, with a new key.

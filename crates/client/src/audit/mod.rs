@@ -154,9 +154,9 @@ pub trait Nodes {
     async fn ask(&self, section: &Section, node: PublicKey, request: Request) -> Option<Response> {
         for attempt in 1..=ATTEMPTS {
             match self.call(section, node, request.clone()).await? {
-                Response::Refused(Refusal::Busy | Refusal::Starting) => {
-                    tokio::time::sleep(PAUSE * attempt).await
-                }
+                Response::Refused(
+                    Refusal::Busy | Refusal::Starting | Refusal::Allowance { .. },
+                ) => tokio::time::sleep(PAUSE * attempt).await,
                 response => return Some(response),
             }
         }

@@ -55,6 +55,9 @@ pub struct Conn {
     pub grant: OnceLock<Option<Credential>>,
     /// Set once the peer has seen ours.
     pub has_our_pass: OnceCell<()>,
+    /// The same two for a reader's pass.
+    pub read_grant: OnceLock<Option<Credential>>,
+    pub has_our_read_pass: AtomicBool,
     /// Its endpoint's.
     retired: CancellationToken,
     wide: AtomicBool,
@@ -110,6 +113,8 @@ impl Conn {
             tail: Tail::default(),
             grant: OnceLock::new(),
             has_our_pass: OnceCell::new(),
+            read_grant: OnceLock::new(),
+            has_our_read_pass: AtomicBool::new(false),
             retired,
             wide,
             for_custody: false.into(),

@@ -1,13 +1,16 @@
 //! Takes a connection's requests and notes to the machine, and the machine's replies back.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use iroh::endpoint::RecvStream;
-use sectionstore_protocol::allowance::{Allowance, is_check, is_stored, read_bytes, upload_bytes};
+use sectionstore_protocol::allowance::{
+    Allowance, Reader, is_check, is_read, is_stored, upload_bytes,
+};
 use sectionstore_protocol::io::Source;
-use sectionstore_protocol::wire::{Call, Priority, Reply, Request, Response};
+use sectionstore_protocol::notice::Credential;
+use sectionstore_protocol::wire::{Call, ClassedRead, Priority, Reply, Request, Response};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -191,6 +194,7 @@ impl Caller {
         mut trusted: Option<TrustedUpload>,
     ) -> Result<(Frame, Option<Claim>), Fault> {
         let (priority, upload) = (call.request.priority(), upload_bytes(&call.request));
+        let reader = self.reader(&call.request);
         if let Some(offset) = piece {
             // This comes first, so that asking again costs the disk nothing.
             let header =
@@ -198,11 +202,13 @@ impl Caller {
             let held = self.claim_bytes(header).map_err(|_| Fault::Crowded)?;
             let mut reply = self.request(call, room).await?;
             pieces::cut(&mut reply, offset);
-            return Ok((self.ration(priority, reply, upload)?, held));
+            return Ok((self.ration(priority, reply, reader, upload), held));
         }
         let can_be_cut = pieces::can_be_cut(&call.request);
         if is_check(&call.request) && self.allowed(Allowance::room_for_work) == 0 {
-            return Err(Fault::Busy);
+            let refusal = self.shared.config.meter.look(|books| books.allowance.refusal());
+            let reply = Reply { tip: call.known, response: Response::Refused(refusal) };
+            return Ok((Frame::new(self.conn.protocol, priority, reply), None));
         }
         let mut reply = self.request(call, room).await?;
         if let Response::Lacks { room, makes_room, .. } = &mut reply.response
@@ -215,7 +221,7 @@ impl Caller {
             (*room, *makes_room) = (offered.min(*room), *makes_room || offered < *room);
         }
         trusted.iter_mut().for_each(|upload| upload.is_stored = is_stored(&reply.response));
-        let frame = self.ration(priority, reply, upload)?;
+        let frame = self.ration(priority, reply, reader, upload);
         match self.claim_bytes(frame.header) {
             Err(_) if can_be_cut && !self.has_other_room() => Err(Fault::Crowded),
             held => Ok((frame, held?)),
@@ -258,24 +264,40 @@ impl Caller {
         answer.await?.await.map_err(|_| Fault::Abandoned)
     }
 
-    /// Frames the `reply` to a request that has brought an `upload`, if the allowance gives it.
+    /// Who asks, if `request` is for a chunk's bytes.
+    fn reader(&self, request: &Request) -> Option<Reader> {
+        if let Request::ReadAs(ClassedRead { pass: Some(pass), .. }) = request {
+            let (network, key) = (&self.shared.config.network, self.session.key);
+            self.conn.read_grant.get_or_init(|| pass::check_readers(network, pass, key));
+        }
+        is_read(request).then(|| Reader {
+            source: self.conn.origin.source(),
+            class: request.class(),
+            has_grant: self.is_live(&self.conn.read_grant),
+        })
+    }
+
+    /// Frames what the allowance makes of the `reply` to a `reader`, or to a request that may have brought an `upload`.
     fn ration(
         &self,
         priority: Priority,
-        reply: Reply,
+        mut reply: Reply,
+        reader: Option<Reader>,
         upload: Option<u64>,
-    ) -> Result<Frame, Fault> {
-        let (read, stored) =
-            (read_bytes(&reply.response), upload.filter(|_| is_stored(&reply.response)));
-        let frame = Frame::new(self.conn.protocol, priority, reply);
-        let (meter, source) = (&self.shared.config.meter, self.conn.origin.source());
-        match read {
-            _ if self.shared.peers.is_member(&self.session.key) => {}
-            // Only now is its length known. And "not here" is of more use to a reader than "busy".
-            Some(bytes) => meter.give(source, bytes).then_some(()).ok_or(Fault::Busy)?,
-            None => meter.served(source, frame.header.len() as u64, stored),
+    ) -> Frame {
+        let (meter, protocol) = (&self.shared.config.meter, self.conn.protocol);
+        if self.shared.peers.is_member(&self.session.key) {
+            return Frame::new(protocol, priority, reply);
         }
-        Ok(frame)
+        if let Some(reader) = reader {
+            // Only now is its length known.
+            reply.response = meter.ration(reader, reply.response);
+            return Frame::new(protocol, priority, reply);
+        }
+        let stored = upload.filter(|_| is_stored(&reply.response));
+        let frame = Frame::new(protocol, priority, reply);
+        meter.served(self.conn.origin.source(), frame.header.len() as u64, stored);
+        frame
     }
 
     /// Has the allowance wait for the end of a stranger's upload before it judges it.
@@ -289,8 +311,11 @@ impl Caller {
 
     /// Whether `header` announces the upload of one who has shown a live grant.
     fn is_publishers(&self, header: FrameHeader) -> bool {
-        let grant = self.conn.grant.get().copied().flatten();
-        header.payload_len > 0 && grant.is_some_and(|grant| !self.shared.relays.has_revoked(grant))
+        header.payload_len > 0 && self.is_live(&self.conn.grant)
+    }
+
+    fn is_live(&self, grant: &OnceLock<Option<Credential>>) -> bool {
+        grant.get().copied().flatten().is_some_and(|grant| !self.shared.relays.has_revoked(grant))
     }
 
     /// Makes room for the message that `header` announces, and reads it.

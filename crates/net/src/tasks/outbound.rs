@@ -117,15 +117,20 @@ async fn converse(
     if matches!(call.request, Request::Custody(_)) {
         conn.use_for_custody();
     }
+    let (mut call, Config { reading, network, .. }) = (call.clone(), &shared.config);
+    let shows_pass =
+        !conn.has_our_read_pass.load(Relaxed) && reading.attach(network, shared.key, &mut call);
     let frame = &match piece {
-        Some(offset) => Frame::for_piece(conn.protocol, call, offset),
-        None => Frame::new(conn.protocol, call.request.priority(), call.clone()),
+        Some(offset) => Frame::for_piece(conn.protocol, &call, offset),
+        None => Frame::new(conn.protocol, call.request.priority(), call),
     };
     if frame.header.payload_len > 0 && frame.header.len() > SMALL_BYTES {
         // The upload may well find room without it.
         conn.has_our_pass.get_or_try_init(|| show_pass(shared, conn)).await.ok();
     }
-    ask(shared, conn, frame, watch).await
+    let reply = ask(shared, conn, frame, watch).await?;
+    conn.has_our_read_pass.fetch_or(shows_pass, Relaxed);
+    Ok(reply)
 }
 
 async fn show_pass(shared: &Shared, conn: &Conn) -> Result<(), Fault> {

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::allowances::Allowances;
 use super::confirm::Rounds;
 use super::credit::Credits;
 use super::outcome::{OpId, Stats};
@@ -18,7 +19,7 @@ use crate::history::{Member, Role, Section, Tip};
 use crate::io::{CallId, CallResult, Outbox, Part, back_off};
 use crate::lookup::{LookupError, Resolver, StableContacts};
 use crate::map::Map;
-use crate::wire::Request;
+use crate::wire::{Class, Refusal, Reply, Request, Response};
 use crate::{Address, Hash, Network, Notices, Prefix, PublicKey, Time};
 
 /// The usual least time between two refreshes of one section that no operation waits for. It
@@ -51,6 +52,7 @@ pub(super) struct Shared {
     pub contacts: StableContacts,
     pub rounds: Rounds,
     pub speeds: Speeds,
+    pub allowances: Allowances,
     pub probes: Probes,
     pub stragglers: Stragglers,
     pub credits: Credits,
@@ -84,6 +86,7 @@ impl Shared {
             contacts: StableContacts::default(),
             rounds: Rounds::default(),
             speeds: Speeds::default(),
+            allowances: Allowances::default(),
             probes: Probes::default(),
             stragglers: Stragglers::default(),
             credits: Credits::default(),
@@ -241,8 +244,36 @@ impl Cx<'_> {
     }
 
     /// Asks one for the operation's chunk or a range of it, of about `len` bytes.
-    pub fn read(&mut self, from: PublicKey, range: Option<Range<u32>>, len: u32) -> CallId {
-        self.send(from, Request::Read { address: self.op.address, range }, len, READ_TIMEOUT)
+    pub fn read(
+        &mut self,
+        from: PublicKey,
+        class: Option<Class>,
+        range: Option<Range<u32>>,
+        len: u32,
+    ) -> CallId {
+        self.send(from, Request::read_as(class, self.op.address, range), len, READ_TIMEOUT)
+    }
+
+    /// Like [`Self::receive`] for such a call, which is part of a `read` of that class and length. It notes what the
+    /// reply says of the node's allowance, and gives the rest, or none if no reply has come.
+    pub fn receive_read(
+        &mut self,
+        id: CallId,
+        result: CallResult,
+        read: (Option<Class>, u32),
+    ) -> (Sent, Option<Response>) {
+        let sent = self.receive(id, &result);
+        let Ok(Reply { response, .. }) = result else { return (sent, None) };
+        let (response, left) = response.split_left();
+        let (now, allowances) = (self.shared.now, &mut self.shared.allowances);
+        // The transport's own "busy" says nothing of the allowance.
+        if read.0.is_some() && (left.is_some() || response != Response::Refused(Refusal::Busy)) {
+            allowances.hear(now, sent.to, left);
+        }
+        if let Response::Refused(Refusal::Allowance { seconds }) = response {
+            allowances.refused(now, sent.to, read, Duration::from_secs(seconds.max(1).into()));
+        }
+        (sent, Some(response))
     }
 
     fn send(&mut self, to: PublicKey, request: Request, len: u32, timeout: Duration) -> CallId {

@@ -5,6 +5,7 @@
 //! share is a map with its lookups, the rounds of confirmation, and what is known of each node's
 //! speed. An event costs the same however many operations are in flight.
 
+mod allowances;
 mod backlog;
 mod confirm;
 mod credit;
@@ -33,6 +34,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+pub use allowances::{BULK_HOLD, TrafficLeft};
 use cx::{OpInput, Shared};
 pub use delegated::Untrusted;
 use op::{Kind, Op};
@@ -51,6 +53,7 @@ use crate::io::{CallId, CallResult, NetOp, Progress, earliest};
 use crate::lookup::{Directions, Resolver};
 use crate::map::{Correction, Map, tiles};
 use crate::names::StampedVersion;
+use crate::wire::Class;
 use crate::{Address, Hash, Network, Notices, Prefix, Ticket, Time};
 
 /// What a client keeps between runs. One from another network is ignored.
@@ -138,8 +141,25 @@ impl Client {
         range: Option<Range<u32>>,
         len: u32,
     ) -> OpId {
+        self.read_as(now, None, address, range, len)
+    }
+
+    /// The same for one `class` of a gateway's readers, if there is one.
+    pub fn read_as(
+        &mut self,
+        now: Time,
+        class: Option<Class>,
+        address: Address,
+        range: Option<Range<u32>>,
+        len: u32,
+    ) -> OpId {
         let len = len.min(self.shared.network.params().chunk_bytes() as u32);
-        self.start(now, address, Kind::Read(Box::new(Read::new(range, len))))
+        self.start(now, address, Kind::Read(Box::new(Read::new(class, range, len))))
+    }
+
+    /// What the nodes' allowances have left. This takes time for each node that has answered in the last hour.
+    pub fn traffic_left(&mut self, now: Time) -> TrafficLeft {
+        self.shared.allowances.sum_up(now, self.shared.network.params().chunk_bytes())
     }
 
     /// Saves the chunk of `address`. Ends in [`OpOutcome::Written`].

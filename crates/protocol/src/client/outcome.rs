@@ -1,5 +1,7 @@
 //! How a client's operations end, and what they have cost.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::Serialize;
 
@@ -50,6 +52,12 @@ pub enum ReadError {
     /// may all be on nodes that are away.
     #[error("no node that has this chunk can be reached: try again later")]
     Unavailable,
+    /// Nodes that have the chunk have refused it for their allowances, and none has given it.
+    #[error("the chunk's keepers have no traffic left for this read: try again in {} s", wait.as_secs())]
+    Allowance {
+        /// When most of them will have more.
+        wait: Duration,
+    },
 }
 
 /// Why a write was not acknowledged.

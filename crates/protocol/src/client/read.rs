@@ -10,24 +10,27 @@
 //! If some are silent or busy, it first makes a few more passes. It never says that a chunk does not
 //! exist: a link comes only from a save, so a missing chunk is a made-up link or a loss.
 //!
+//! A node whose allowance is short is asked no more. Once most keepers are, and no other is about to answer, the read ends with
+//! that cause. If only a few are, who may be liars, it first goes on as if they had said "not here".
+//!
 //! A long read over slow links first tries [`Stripes`], and comes to all this only if they give up.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::cx::{Cx, OpInput};
+use super::cx::{Cx, OpInput, Sent};
 use super::outcome::ReadError;
 use super::sources::near_members;
 use super::speeds::UNPAID_DELAY;
 use super::stripes::{Stripes, UNSTRIPED_BYTES};
-use crate::PublicKey;
 use crate::history::{Generation, Section};
 use crate::io::{CallId, CallResult};
-use crate::network::HOLDERS;
-use crate::wire::{Refusal, Reply, Response};
+use crate::network::{HOLDERS, RECEIPTS};
+use crate::wire::{Class, Refusal, Response};
+use crate::{PublicKey, Time};
 
 /// About as long as an HTTP client waits.
 const MAX_TIME: Duration = Duration::from_secs(30);
@@ -86,6 +89,7 @@ struct ReadPass {
 
 #[derive(Debug, Default)]
 pub(super) struct Read {
+    class: Option<Class>,
     range: Option<Range<u32>>,
     /// How many bytes the caller expects, or 0.
     len: u32,
@@ -103,16 +107,18 @@ pub(super) struct Read {
     is_saved: bool,
     /// The copies that it has found silent, and has probed once it has the bytes.
     silent: Vec<PublicKey>,
+    /// Those whose allowances are short, with when each has more.
+    short: BTreeMap<PublicKey, Time>,
 }
 
 impl Read {
-    pub fn new(range: Option<Range<u32>>, len: u32) -> Self {
-        Self { range, len, ..Self::default() }
+    pub fn new(class: Option<Class>, range: Option<Range<u32>>, len: u32) -> Self {
+        Self { class, range, len, ..Self::default() }
     }
 
     pub fn handle(&mut self, cx: &mut Cx, input: OpInput) -> Option<Result<Bytes, ReadError>> {
         if matches!(input, OpInput::Start) {
-            self.stripes = Stripes::plan(cx, self.range.clone(), self.len);
+            self.stripes = Stripes::plan(cx, self.range.clone(), (self.class, self.len));
         }
         let outcome = match &mut self.stripes {
             None => self.handle_plain(cx, input),
@@ -124,7 +130,24 @@ impl Read {
         };
         let deadline = cx.op.began + MAX_TIME;
         cx.op.due = Some(cx.op.due.map_or(deadline, |due| due.min(deadline)));
-        outcome.or((cx.age() >= MAX_TIME).then_some(Err(ReadError::Unavailable)))
+        outcome.or_else(|| (cx.age() >= MAX_TIME).then(|| Err(self.cause(cx))))
+    }
+
+    /// Why there are no bytes.
+    fn cause(&self, cx: &Cx) -> ReadError {
+        let mut renewals = Vec::from_iter(self.short.values());
+        renewals.sort_unstable();
+        match renewals.get(renewals.len().saturating_sub(1) / 2) {
+            Some(renews) => ReadError::Allowance { wait: **renews - cx.shared.now.min(**renews) },
+            None => ReadError::Unavailable,
+        }
+    }
+
+    /// Whether so many allowances are short that it is no use to look beyond the keepers. For a person it is
+    /// worth the calls if some keeper has failed, as repair may have made a copy farther out.
+    fn is_short(&self) -> bool {
+        self.short.len() >= RECEIPTS
+            && (self.class != Some(Class::Person) || self.pass.failed.is_empty())
     }
 
     /// Goes on without stripes. Those who have said "not here" are not asked again in this pass.
@@ -160,11 +183,19 @@ impl Read {
             OpInput::Confirmed(_) => unreachable!("a read has nothing confirmed"),
         };
         let exhausted = ask_another && self.waiting != Timer::NextPass && !self.ask(cx);
+        if exhausted && self.is_short() {
+            let is_hopeful = |sent: &Sent| !cx.shared.speeds.is_silent(&sent.to);
+            if cx.op.calls.values().any(is_hopeful) {
+                return None;
+            } else if !self.pass.was_busy {
+                return Some(Err(self.cause(cx)));
+            }
+        }
         let is_settled = exhausted && !self.has_failed(cx) && !self.pass.was_busy;
         let spent = exhausted
             && self.end_pass(cx)
             && (is_settled || self.passes >= PASSES && cx.op.calls.is_empty());
-        spent.then_some(Err(ReadError::Unavailable))
+        spent.then(|| Err(self.cause(cx)))
     }
 
     /// Whether the chunk may be with a node that has not said "not here".
@@ -205,29 +236,35 @@ impl Read {
 
     /// Gives the bytes, if the reply has the right ones.
     fn handle_reply(&mut self, cx: &mut Cx, id: CallId, result: CallResult) -> Option<Bytes> {
-        let (sent, address) = (cx.receive(id, &result), cx.op.address);
+        let (sent, response) = cx.receive_read(id, result, (self.class, self.len));
+        let address = cx.op.address;
         let (now, speeds) = (cx.shared.now, &mut cx.shared.speeds);
         let mut has_failed = true;
-        match result {
-            Err(_) => speeds.failed(now, sent.to),
-            Ok(Reply { response: Response::Refused(Refusal::TakesNoCopies), .. }) => {
+        match response {
+            None => speeds.failed(now, sent.to),
+            Some(Response::Refused(Refusal::TakesNoCopies)) => {
                 has_failed = false;
                 self.stood_in_for += usize::from(self.lacking.insert(sent.to));
             }
-            Ok(Reply { response: Response::Refused(Refusal::LookFurther), .. }) => {
+            Some(Response::Refused(Refusal::LookFurther)) => {
                 (has_failed, self.is_saved) = (false, true);
                 self.lacking.insert(sent.to);
             }
-            Ok(Reply { response: Response::Refused(refusal), .. }) => {
+            Some(Response::Refused(Refusal::Allowance { seconds })) => {
+                self.short.insert(sent.to, now + Duration::from_secs(seconds.into()));
+                self.pass.failed.remove(&sent.to);
+                return None;
+            }
+            Some(Response::Refused(refusal)) => {
                 speeds.refused(now, sent.to);
                 self.pass.was_busy |= refusal == Refusal::Busy;
                 has_failed = refusal != Refusal::Busy || self.passes >= PASSES_WHILE_BUSY;
             }
-            Ok(Reply { response: Response::Absent, .. }) => {
+            Some(Response::Absent) => {
                 has_failed = false;
                 self.lacking.insert(sent.to);
             }
-            Ok(Reply { response, .. }) => match response.verified(address, self.range.as_ref()) {
+            Some(response) => match response.verified(address, self.range.as_ref()) {
                 None => speeds.lied(now, sent.to),
                 Some(bytes) => {
                     speeds.delivered(now, sent.to, sent.load, bytes.len(), now - sent.at);
@@ -268,6 +305,10 @@ impl Read {
         }
         self.silent =
             copies.iter().copied().filter(|key| cx.shared.speeds.is_silent(key)).collect();
+        let held = |key| {
+            Some((key, cx.shared.allowances.held(cx.shared.now, key, (self.class, self.len))?))
+        };
+        self.short.extend(copies.iter().copied().filter_map(held));
         let mut next = self.fastest(cx, &copies);
         if self.lacking.len() < SUSPICIOUS {
             // Many may be dark. A short read costs little, so each late answer doubles those who are asked.
@@ -275,12 +316,12 @@ impl Read {
             next.truncate(if is_short { std::mem::take(&mut self.late).max(1) } else { 1 });
         }
         let is_fresh = !self.pass.was_busy && self.pass.refresh == Refresh::Done;
-        if next.is_empty() && (is_fresh || !self.pass.failed.is_empty()) {
+        if next.is_empty() && !self.is_short() && (is_fresh || !self.pass.failed.is_empty()) {
             next = self.outward(cx, &section);
         }
         for key in &next {
             self.pass.asked.insert(*key);
-            cx.read(*key, self.range.clone(), self.len);
+            cx.read(*key, self.class, self.range.clone(), self.len);
             self.waiting = Timer::Answer;
             cx.wake_after(cx.shared.speeds.hedge_after());
         }
@@ -289,7 +330,10 @@ impl Read {
 
     fn can_ask(&self, cx: &Cx, key: &PublicKey) -> bool {
         let useless = !cx.op.calls.is_empty() && cx.shared.speeds.is_stalled(cx.shared.now, key);
-        !self.pass.asked.contains(key) && !useless && cx.shared.resolver.book().get(key).is_some()
+        !self.pass.asked.contains(key)
+            && !self.short.contains_key(key)
+            && !useless
+            && cx.shared.resolver.book().get(key).is_some()
     }
 
     /// The copies that are still to be asked, the most promising first.

@@ -27,8 +27,8 @@ use super::speeds::{MIN_HEDGE, Outlook, UNPAID_DELAY};
 use crate::chunk::LEAF_BYTES;
 use crate::history::Tip;
 use crate::io::{CallId, CallResult};
-use crate::wire::Refusal::{LookFurther, TakesNoCopies};
-use crate::wire::Response;
+use crate::wire::Refusal::{Allowance, LookFurther, TakesNoCopies};
+use crate::wire::{Class, Response};
 use crate::{PublicKey, Time};
 
 /// Stripes are cut at leaves, as a cut inside one would cost both stripes more bytes and hashes. A read
@@ -81,6 +81,8 @@ enum Role {
 
 #[derive(Debug, Default)]
 pub(super) struct Stripes {
+    /// The class and the length of the whole read.
+    read: (Option<Class>, u32),
     range: Range<u32>,
     /// The bytes of each leaf that have come. The last runs on to the end of the range or the chunk,
     /// so a wrong guess at the length changes nothing but the speed.
@@ -112,17 +114,21 @@ type StripesFlow = ControlFlow<Option<Bytes>>;
 
 impl Stripes {
     /// Prepares a read of about `len` bytes, if stripes pay.
-    pub fn plan(cx: &mut Cx, range: Option<Range<u32>>, len: u32) -> Option<Self> {
+    pub fn plan(
+        cx: &mut Cx,
+        range: Option<Range<u32>>,
+        read: (Option<Class>, u32),
+    ) -> Option<Self> {
         let range = range.unwrap_or(0..u32::MAX);
         let most = cx.shared.network.params().chunk_bytes() as u32;
-        let len = len.min(range.end.min(most).saturating_sub(range.start));
+        let len = read.1.min(range.end.min(most).saturating_sub(range.start));
         if len <= UNSTRIPED_BYTES || cx.shared.speeds.are_fast() {
             return None;
         } else if cx.map().anchor(&cx.op.address).1.section().is_none() {
             cx.nudge();
         }
         let leaves = vec![None; (range.start % LEAF_BYTES + len).div_ceil(LEAF_BYTES) as usize];
-        Some(Self { leaves, range, ..Self::default() })
+        Some(Self { read, leaves, range, ..Self::default() })
     }
 
     pub fn handle(&mut self, cx: &mut Cx, input: OpInput) -> StripesFlow {
@@ -194,10 +200,13 @@ impl Stripes {
         self.lacking.len() >= PROBABLY_MADE_UP.0 && !self.is_saved && self.is_blind(cx)
     }
 
-    /// The sources that have let neither this read down, nor lied to another.
+    /// The sources that have let neither this read down, nor lied to another, nor run out of traffic.
     fn left(&self, cx: &Cx) -> Vec<Source> {
-        let is_out =
-            |key| self.dropped.contains(key) || cx.shared.speeds.is_banned(cx.shared.now, key);
+        let is_out = |key| {
+            self.dropped.contains(key)
+                || cx.shared.speeds.is_banned(cx.shared.now, key)
+                || cx.shared.allowances.held(cx.shared.now, *key, self.read).is_some()
+        };
         self.sources.iter().filter(|(key, _)| !is_out(key)).copied().collect()
     }
 
@@ -266,7 +275,7 @@ impl Stripes {
         let expected = outlook.time(bytes);
         let first_word = if cx.shared.speeds.has_reports() { outlook.start } else { expected };
         let silent_after = Some(2 * first_word + MIN_HEDGE + doubt(cx));
-        let id = cx.read(source.0, Some(self.bytes_of(&leaves)), bytes);
+        let id = cx.read(source.0, self.read.0, Some(self.bytes_of(&leaves)), bytes);
         self.asks.insert(id, StripeCall { leaves, source, expected, role, silent_after });
         if role == Role::ReliedOn {
             self.gives_up_at = self.gives_up_at.max(cx.shared.now + 2 * expected + GIVE_UP);
@@ -318,21 +327,22 @@ impl Stripes {
     }
 
     fn handle_reply(&mut self, cx: &mut Cx, id: CallId, result: CallResult) {
-        let (sent, now) = (cx.receive(id, &result), cx.shared.now);
+        let ((sent, response), now) = (cx.receive_read(id, result, self.read), cx.shared.now);
         let ask = self.asks.remove(&id).expect("every call is for a stripe");
         let (range, speeds) = (self.bytes_of(&ask.leaves), &mut cx.shared.speeds);
-        match result.map(|reply| reply.response) {
-            Err(_) => {
+        match response {
+            None => {
                 speeds.failed(now, sent.to);
                 self.found_in = None;
             }
-            Ok(absent @ (Response::Absent | Response::Refused(TakesNoCopies | LookFurther))) => {
+            Some(absent @ (Response::Absent | Response::Refused(TakesNoCopies | LookFurther))) => {
                 speeds.note_copy(sent.to, ask.source.1, false);
                 self.lacking.insert(sent.to, absent == Response::Refused(TakesNoCopies));
                 self.is_saved |= absent == Response::Refused(LookFurther);
             }
-            Ok(Response::Refused(_)) => speeds.refused(now, sent.to),
-            Ok(response) => match response.verified(cx.op.address, Some(&range)) {
+            Some(Response::Refused(Allowance { .. })) => {}
+            Some(Response::Refused(_)) => speeds.refused(now, sent.to),
+            Some(response) => match response.verified(cx.op.address, Some(&range)) {
                 None => speeds.lied(now, sent.to),
                 Some(bytes) => {
                     speeds.note_copy(sent.to, ask.source.1, true);

@@ -111,6 +111,24 @@ pub fn replies(parts: &Parts) -> Vec<Reply> {
     responses.map(|response| Reply { tip: tip(), response }).collect()
 }
 
+pub fn classed_reads(parts: &Parts) -> [Request; 2] {
+    let (address, pass) = (ADDRESS, Some(parts.chunk().stamp.into()));
+    let read = wire::ClassedRead { class: wire::Class::Person, address, range: Some(1..2), pass };
+    [Request::ReadAs(read), Request::read_as(Some(wire::Class::Bulk), address, None)]
+}
+
+pub fn metered_answers(parts: &Parts) -> [Response; 4] {
+    let left = wire::Left {
+        bulk_bytes: 1000,
+        renews_in_seconds: 2000,
+        month_percent: 3,
+        reserve_percent: Some(4),
+    };
+    let refused = Response::Refused(Refusal::Allowance { seconds: 2000 });
+    [Response::Whole(parts.chunk().bytes), Response::Slice(slice()), Response::Absent, refused]
+        .map(|response| response.with_left(left))
+}
+
 /// The short last leaf of three, with the hashes above it.
 fn slice() -> Slice {
     let data = vec![7; 32 * 1024 + 10];

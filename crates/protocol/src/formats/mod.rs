@@ -216,7 +216,10 @@ fn every_variant_of_what_is_sent_or_stored_has_its_committed_bytes() {
     let (cast, slot) = (&parts.cast, parts.section.slot());
     let summons =
         crate::history::Summons::new(&cast.network, cast.root(), key("node", 1).public(), slot);
-    check(fixtures, "requests-6", &[ages, wire::Request::Knock, wire::Request::ConsentTo(summons)]);
+    let requests = [ages, wire::Request::Knock, wire::Request::ConsentTo(summons)];
+    check(fixtures, "requests-6", &requests);
+    check(fixtures, "classed-reads", &messages::classed_reads(&parts));
+    check(fixtures, "metered-answers", &messages::metered_answers(&parts));
     let age = wire::VersionAge { number: 3, age: std::time::Duration::from_millis(1500) };
     let knocked =
         wire::Response::Knocked { socket: ([192, 0, 2, 1], 7000).into(), is_answered: true };
@@ -238,6 +241,8 @@ fn every_variant_of_what_is_sent_or_stored_has_its_committed_bytes() {
         variants::<wire::Forwarded>(),
         variants::<wire::ConsentStatus>(),
         variants::<wire::Refusal>(),
+        variants::<wire::Class>(),
+        variants::<wire::ReadAnswer>(),
         variants::<wire::NoteBody>(),
         variants::<custody::Request>(),
         variants::<custody::Response>(),

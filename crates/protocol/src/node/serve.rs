@@ -13,7 +13,8 @@ impl Node {
     /// Takes a request, which gets exactly one reply, now or later.
     pub fn handle_request(&mut self, now: Time, id: RequestId, from: Origin, call: Call) {
         self.handle_tip(now, from.key, call.known);
-        if let Some(response) = self.serve(now, id, from, call.request) {
+        // A read's class matters only to the allowance, which the transport keeps.
+        if let Some(response) = self.serve(now, id, from, call.request.without_class()) {
             self.chain.out.reply(id, response);
         }
         self.settle(now);
@@ -91,7 +92,10 @@ impl Node {
                 self.archive.serve(&mut chain.cx(now), id, from, last, max_bytes);
                 return None;
             }
-            Request::Read { .. } | Request::Write { .. } | Request::Custody(_) => {
+            Request::Read { .. }
+            | Request::ReadAs(_)
+            | Request::Write { .. }
+            | Request::Custody(_) => {
                 self.custody.handle_request(&mut chain.cx(now), id, from, request);
                 return None;
             }

@@ -7,6 +7,7 @@
 //! [`Request::Map`]. So a correction never echoes a payload and never causes another one.
 
 pub mod custody;
+mod reads;
 mod verified;
 mod versions;
 
@@ -19,6 +20,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use reads::{Class, ClassedRead, Left, Metered, ReadAnswer};
 pub use verified::{Verified, verify_ahead};
 pub use versions::Versioned;
 
@@ -168,6 +170,9 @@ pub enum Request {
     /// A [`Self::Consent`] whose answer has the consent itself, and not only an offer, if the summons still holds.
     /// From protocol 6.
     ConsentTo(Summons),
+    /// A [`Self::Read`] that says whom it is for. A node with a monthly limit gives [`Response::Metered`].
+    /// From protocol 6.
+    ReadAs(ClassedRead),
 }
 
 /// The requests that a node passes on. Their answers are signed, or count for nothing, so it need not be trusted.
@@ -236,7 +241,7 @@ impl Request {
             Self::Map { .. } | Self::Split(_) | Self::FindNode(_) | Self::Contacts(_) => {
                 Priority::Reader
             }
-            Self::Read { .. } | Self::Write { .. } => Priority::Reader,
+            Self::Read { .. } | Self::ReadAs(_) | Self::Write { .. } => Priority::Reader,
             Self::Consent | Self::ConsentTo(_) | Self::Refound { .. } | Self::Knock => {
                 Priority::Reader
             }
@@ -310,6 +315,7 @@ pub enum Response {
         socket: SocketAddr,
         is_answered: bool,
     },
+    Metered(Metered),
 }
 
 /// A node's word that a version was decided at least this long ago.
@@ -367,6 +373,9 @@ pub enum Refusal {
     Purged,
     #[error("the node has no copy, but knows that the chunk was saved")]
     LookFurther,
+    /// It would have answered a stranger's read or check, and has more after so long. From protocol 6.
+    #[error("the node's monthly allowance of traffic has no more for this caller now")]
+    Allowance { seconds: u32 },
 }
 
 /// What members tell each other.

@@ -9,7 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use super::{Request, Response};
+use super::{Left, Request, Response};
 use crate::Address;
 
 /// Bytes that this process has proved against their address. Only [`verify_ahead`] makes one.
@@ -18,6 +18,8 @@ pub struct Verified {
     address: Address,
     range: Option<Range<u32>>,
     bytes: Bytes,
+    /// What came with them.
+    pub(super) left: Option<Left>,
 }
 
 impl Response {
@@ -43,14 +45,12 @@ impl<'de> Deserialize<'de> for Verified {
 
 /// What to do with the response to `request`: right bytes become [`Response::Verified`].
 pub fn verify_ahead(request: &Request) -> impl FnOnce(Response) -> Response + Send + use<> {
-    let read = match request {
-        Request::Read { address, range } => Some((*address, range.clone())),
-        _ => None,
-    };
+    let read = request.read();
     move |response| {
         let verified = read.and_then(|(address, range)| {
-            let bytes = response.clone().verified(address, range.as_ref())?;
-            Some(Verified { address, range, bytes })
+            let (answer, left) = response.clone().split_left();
+            let bytes = answer.verified(address, range.as_ref())?;
+            Some(Verified { address, range, bytes, left })
         });
         verified.map_or(response, |verified| Response::Verified(verified.into()))
     }

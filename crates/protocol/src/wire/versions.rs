@@ -6,7 +6,7 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{Call, Note, Reply};
+use super::{Call, Note, Refusal, Reply, Response};
 use crate::codec::{self, Malformed};
 
 /// A message whose bytes may depend on the protocol that its connection has agreed on.
@@ -22,8 +22,28 @@ pub trait Versioned: Serialize + DeserializeOwned {
     }
 }
 
-impl Versioned for Call {}
+/// The first protocol whose reads have classes, and whose nodes name their allowance when they refuse.
+const CLASSES: u32 = 6;
 
-impl Versioned for Reply {}
+impl Versioned for Call {
+    fn encode_in(&self, protocol: u32) -> Vec<u8> {
+        if protocol >= CLASSES || self.request.class().is_none() {
+            return codec::encode(self);
+        }
+        codec::encode(&Self { known: self.known, request: self.request.clone().without_class() })
+    }
+}
+
+impl Versioned for Reply {
+    fn encode_in(&self, protocol: u32) -> Vec<u8> {
+        let response = match &self.response {
+            _ if protocol >= CLASSES => return codec::encode(self),
+            Response::Metered(metered) => metered.answer.clone().into(),
+            Response::Refused(Refusal::Allowance { .. }) => Response::Refused(Refusal::Busy),
+            _ => return codec::encode(self),
+        };
+        Self { tip: self.tip, response }.encode_in(protocol)
+    }
+}
 
 impl Versioned for Note {}

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use sectionstore_protocol::allowance::{Allowance, Level, is_stored, read_bytes, upload_bytes};
+use sectionstore_protocol::allowance::{
+    Allowance, Level, Reader, is_read, is_stored, read_bytes, upload_bytes,
+};
 use sectionstore_protocol::codec;
 use sectionstore_protocol::io::Source;
 use sectionstore_protocol::node::Standing;
-use sectionstore_protocol::wire::{Refusal, Reply, Request, Response};
+use sectionstore_protocol::wire::{Reply, Request, Response};
 
 use super::{Event, World};
 use crate::host::{Asked, HostId, Input};
@@ -46,10 +48,10 @@ impl World {
     pub(super) fn follow_allowance(&mut self, node: HostId) {
         self.queue.push(self.now + LOOK_EVERY, Event::Meter(node));
         let (hours_left, standing) = (self.hours_left(), self.standing(node));
-        let is_in_outage = self.is_in_outage(node);
+        let (is_in_outage, seconds) = (self.is_in_outage(node), self.now.0.as_secs() % 3600);
         let Some(allowance) = &mut self.host_mut(node).volunteer_mut().allowance else { return };
         allowance.set_hours_left(hours_left);
-        allowance.is_in_outage = is_in_outage;
+        (allowance.is_in_outage, allowance.seconds_into_hour) = (is_in_outage, seconds as u32);
         match (allowance.level(), standing) {
             (Level::Ample | Level::Low, _) | (_, None) => {}
             (Level::Spent, _) | (_, Some(Standing::Left)) => self.kill(node),
@@ -92,15 +94,20 @@ impl World {
         true
     }
 
-    /// Puts "busy" in the place of a chunk that the allowance of `node` does not give the asker. Other
+    /// From now on the nodes take the classed reads of `gateway` to show a live grant, or none. A pass is the transport's.
+    pub fn set_shows_grant(&mut self, gateway: HostId, shows: bool) {
+        self.host_mut(gateway).shows_grant = shows;
+    }
+
+    /// Puts a refusal in the place of a chunk that the allowance of `node` does not give the asker. Other
     /// answers, and chunks that are stored, count towards the asker's share as far as that goes.
     pub(super) fn ration(&mut self, node: HostId, asked: &Asked, reply: &mut Reply) {
-        let weight = self.setup.chunk_weight;
+        let (weight, has_grant) = (self.setup.chunk_weight, self.host(asked.by).shows_grant);
         let Some((allowance, Some(source))) = self.meter(node, asked.by) else { return };
-        if let Some(bytes) = read_bytes(&reply.response) {
-            if !allowance.give(source, bytes * weight) {
-                reply.response = Response::Refused(Refusal::Busy);
-            }
+        if is_read(&asked.request) {
+            let reader = Reader { source, class: asked.request.class(), has_grant };
+            let bytes = read_bytes(&reply.response).map(|bytes| bytes * weight);
+            reply.response = allowance.ration(reader, reply.response.clone(), bytes);
             return;
         }
         if let Some(bytes) = upload_bytes(&asked.request).filter(|_| is_stored(&reply.response)) {

@@ -6,14 +6,17 @@ use sectionstore_protocol::allowance::{Allowance, Level};
 use sectionstore_protocol::wire::custody::{self, Need};
 use sectionstore_protocol::wire::{Forwarded, Refusal, Request, Response};
 use sectionstore_protocol::{Address, Hash};
-use sectionstore_sim::{HostId, Op, Setup, World, millis, secs};
+use sectionstore_sim::{Envelope, HostId, Op, Setup, World, millis, secs};
 
 use crate::words::{adults, entries, is_removal, one_section};
 
-const BUSY: Response = Response::Refused(Refusal::Busy);
 const LIMIT: u64 = 50_000_000_000;
 /// Each chunk weighs 1 MiB on a link.
 const CHUNK: usize = 16 * 1024;
+
+fn is_short(answer: &Envelope) -> bool {
+    matches!(answer.message.response(), Some(Response::Refused(Refusal::Allowance { .. })))
+}
 
 fn heavy(setup: Setup) -> Setup {
     Setup { chunk_weight: 64, zones: 7, ..setup }
@@ -91,7 +94,7 @@ fn a_tenth_runs_low(seed: u32, choose: fn(&mut World, &Address) -> Vec<HostId>) 
         readers.second(&mut world);
     }
     let answers = answers.take();
-    assert!(answers.iter().any(|e| e.message.response() == Some(&BUSY)));
+    assert!(answers.iter().any(is_short));
     assert!(answers.iter().all(|e| e.message.chunk_bytes() == 0));
     assert!(copies.count() > 0 && low.iter().all(|node| world.is_adult(*node)));
 
@@ -168,7 +171,7 @@ fn no_one_source_can_use_up_the_readers_share_and_so_hide_a_record() {
         let before = used(&world);
         flood(&mut world, &reads);
         let last = answers.take().pop().unwrap();
-        assert_eq!(last.message.response(), Some(&BUSY));
+        assert!(is_short(&last));
         assert!(world.read(reader, address).is_ok());
 
         flood(&mut world, &upload);

@@ -27,7 +27,11 @@ fn black_out(world: &mut World) -> (Vec<Address>, Vec<HostId>) {
     world.dice.shuffle(&mut dark);
     dark.iter().for_each(|node| world.cut_power(*node));
     let refusals = world.record(move |it| {
-        it.to == reader && it.message.response() == Some(&Response::Refused(Refusal::Busy))
+        it.to == reader
+            && matches!(
+                it.message.response(),
+                Some(Response::Refused(Refusal::Busy | Refusal::Allowance { .. }))
+            )
     });
     let mut reads = Vec::new();
     for chunk in chunks.iter().cycle().take(480) {
@@ -116,7 +120,7 @@ fn survivors_whose_budget_is_spent_serve_readers_until_the_outage_ends() {
     let keeper = world.keepers_abroad(&chunks[0])[0];
     let refuses = |world: &mut World| {
         let reply = world.ask(keeper, Request::Read { address: chunks[0], range: None });
-        reply.unwrap().response == Response::Refused(Refusal::Busy)
+        matches!(reply.unwrap().response, Response::Refused(Refusal::Allowance { .. }))
     };
     assert!(refuses(&mut world));
     home.iter().for_each(|node| world.cut_power(*node));

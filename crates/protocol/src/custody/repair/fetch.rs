@@ -512,12 +512,16 @@ impl Fetcher {
             }
             // The first request is still open, and its end says what to make of its source.
             _ if is_hedge => return Ok(()),
-            Ok(wire::Response::Refused(Refusal::Busy)) if group.spare => {
+            Ok(wire::Response::Refused(Refusal::Busy | Refusal::Allowance { .. }))
+                if group.spare =>
+            {
                 record.rest_for_spares(cx.now, busy_rest);
                 self.put_back(group, address);
                 return Ok(());
             }
-            Ok(wire::Response::Refused(Refusal::Busy)) => (busy_rest, Ok(())),
+            Ok(wire::Response::Refused(Refusal::Busy | Refusal::Allowance { .. })) => {
+                (busy_rest, Ok(()))
+            }
             Ok(wire::Response::Custody(Response::Missing)) => {
                 record.denials = (record.denials + 1).min(2 * DENIALS);
                 if let Some(flag) = neighbours.flag(&source) {
@@ -560,7 +564,9 @@ impl Fetcher {
             {
                 self.store(cx, storage, (address, *chunk), fellow)
             }
-            Ok(wire::Response::Refused(Refusal::Busy)) => self.fellows.handle_busy(cx.now, &fellow),
+            Ok(wire::Response::Refused(Refusal::Busy | Refusal::Allowance { .. })) => {
+                self.fellows.handle_busy(cx.now, &fellow)
+            }
             _ => self.fellows.handle_failure(&fellow),
         }
         self.storing.contains(&address)
