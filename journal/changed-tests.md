@@ -970,7 +970,7 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `a_listed_record_spares_although_it_lies_inside_but_adopted_pieces_of_a_file_do_not`, and the script of adopted parts | Pieces no longer spare from the withdrawal of their file's folder either, and are named. The script's case is `parts_that_were_adopted_during_an_upload_are_hidden_with_its_file_and_purged_once_named`. | An independent test: as strict. More is hidden, and no more is purged. |
 | `the_stewards_folder_is_synced_after_each_file_that_is_replaced` | One rename fewer, as an offline change of key notes no doubt in `withdrawals.json`. Each must still be synced. | An independent test: as strict. |
 | `no_history_of_takedowns_costs_another_record_a_byte_or_lifts_a_withdrawal` | Stricter: 60 steps and not 40, with undone and forgotten purges, and records that no search finds. | An independent test: stricter. |
-| The gateway's `tests/resuming.rs`, and `rclone_cannot_resume_a_file_that_has_lately_been_replaced` | They tested what was remembered of each address. Their successors test the one rule for four programs, and against a model. Each part that was refused still is, and no `HEAD` lifts a refusal. A withdrawn version's refusal was an expected failure, and is now asserted as the rule. | As strict, but none resumed at a gateway that lags, which joined two versions. Two tests now do. The test of an unconfirmed name demands 503 for each later part, where it had 412 and 307. |
+| The gateway's `tests/resuming.rs`, and `rclone_cannot_resume_a_file_that_has_lately_been_replaced` | They tested what was remembered of each address. Their successors test the one rule for four programs, and against a model. Each part that was refused still is, and no `HEAD` lifts a refusal. A withdrawn version's refusal was an expected failure, and is now asserted as the rule. | As strict, but none resumed at a gateway that lags, which joined two versions. Two tests now do. The test of an unconfirmed name demands 503 for each later part, where it had 412 and 307. A second independent reading, of that change: as strict, as the corrected file is still refused. The old 307 was wrong, and cannot be kept: a gateway without a quorum sees the same whether or not another has served a correction, so the file *may have been* replaced, which the rule for ranges refuses. The test now also demands what is left of the promise: 307 with a validator, and the part by number. |
 | `a_download_without_a_number_is_resumed_without_a_validator`, `downloads_are_offered_by_number_and_wget_is_sent_there` | The first is still expected to fail, but only over a day after the correction. wget is no longer redirected, as its resume is refused. | As strict. The successor refuses within the day what this one joined. |
 | The gateway's tests of rclone's dots, lengths, types and dates, its line in `a_folder_of_100_000_files…`, and `a_mirror_under_another_user_agent…` | rclone's HTTP backend is refused, which a test asserts. The system tests of mirrors and the scenario `mirrored` run rclone through S3 with read-only keys, and compare the same trees. | As strict, but for `a_mirror_under_another_user_agent…`, whose limit stays. It is back. |
 | `known-bugs/s3/valid-calls-are-refused.py` | Its disposition is now a passing case of `odd_headers`. The long key is a stated limit, whose error `standards` asserts. | As strict. |

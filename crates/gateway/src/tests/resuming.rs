@@ -107,6 +107,13 @@ async fn a_later_part_is_not_redirected_while_its_name_is_unconfirmed() {
     for (name, range, status) in [("a", "2-", 503), ("a", "0-", 307), ("same", "2-", 503)] {
         assert_eq!(site.part(name, range).await.status(), status);
     }
+    // A validator or a number keeps versions apart without any quorum.
+    let (later, whole) = (("range", "bytes=2-"), site.get("/c/rolls@2/same", &[]).await);
+    let tag = header(&whole, "etag");
+    for validator in ["if-range", "if-match"] {
+        assert_eq!(site.get("/c/rolls/same", &[later, (validator, tag)]).await.status(), 307);
+    }
+    assert_eq!(text(site.get("/c/rolls@2/same", &[later]).await).await, "84");
 }
 
 #[tokio::test(start_paused = true)]
