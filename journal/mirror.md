@@ -50,3 +50,9 @@ A profile showed no one hot spot, and much switching between threads. Dropping o
 `no_edits_withdrawals_outages_and_kills_lose_a_file_or_leave_a_wrong_one` stops runs dead at a random change to the disk, and judges by what a reader of the network gets for every path of every version. `MIRROR_SEEDS` sets how many seeds it tries.
 It found two faults of the first draft. A pending file whose folder had been settled was not looked at again. And a run that failed early rewrote `SHA256SUMS` without the files that it had not yet judged, which after `--verify` are all.
 250 seeds passed on ext4, and 24 on exFAT. Power cuts and Windows were not tried.
+
+## A rotted index
+
+redb checks its checksums only after a crash, and panicked on a page that had rotted. Catching the panic would miss rot that still parses, and checking the whole index at each start would make a run with nothing new as slow as the mirror is large.
+So the index's file gives each block a checksum, which is checked as redb reads it (`mirror/checked.rs`). A commit then needs two phases, and so one more sync: with one, redb would read blocks that a crash has left unwritten.
+A run that meets damage fails, and names the file to delete. It does not delete it by itself, as rot there is a reason to look at the disk. A test with 40 seeds flips, zeroes, overwrites, misplaces and cuts the index.

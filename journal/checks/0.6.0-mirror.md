@@ -9,11 +9,11 @@ The programs were release builds of cffc116f and ced1d8c1, and an `edit` build w
 |---|---|
 | **Files were deleted unasked, and not named,** if the mirror had their bytes at another path. A withdrawn box of five files left only two on the shelf: its `bagit.txt`, an empty file and a scan that another box shared were gone. After a thief's purge, nothing would have said that the box had them. `--verify` likewise deleted the owner's renamed copy of a scan. | The rule is deleted. The price is that an outage may leave a twin on the shelf, which the run names. |
 | **A mirror at the top of a bind mount,** as in a container, was accepted. Every run after the first replaced file then failed with "Invalid cross-device link", and a withdrawal needs the same move. | It is refused at once, like the top of a disk. That refusal is right: it says what to do, and a copy across disks would need its own recovery. |
-| With 20 KB of its index overwritten, a run panics, and does not name the index. Deleting the index mends it. | Not mended: the program aborts on a panic, and checking the index at each start would read all of it. The guide says what to do. |
+| With 20 KB of its index overwritten, a run panics, and does not name the index. Deleting the index mends it. | [Mended since:](../mirror.md#a-rotted-index) the run names the index, and says what to do. |
 | After a thief's purge of everything, the shelf had all 26 files, but no empty folder, and only the name of a file whose path had 2,400 bytes. | The guide says so. |
 | A plain run says "up to date" although the owner has edited or added files. Only `--verify` looks at them. | The guide says so. |
 | The guide said that the password alone opens a mirror of closed records, but its command needs rclone's configuration. | The guide is mended. |
-| While it waits for a section, the progress line says "584942417355y left". | Left. |
+| While it waits for a section, the progress line says "584942417355y left". | It now says "unknown time left". |
 
 ## What held
 

@@ -11,6 +11,7 @@ use sectionstore_protocol::{Address, Hash, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::checked::Checked;
 use super::disk::Hashed;
 use super::lists::SUMS;
 use super::plan::{Item, Plan, Planned, Top, Versions};
@@ -69,10 +70,12 @@ impl Index {
     pub fn open(notes: &Path) -> std::result::Result<Self, Error> {
         let (path, draft) = (notes.join("index"), notes.join("index.new"));
         let open = |at: &Path| {
-            let database = Database::builder().set_cache_size(CACHE_BYTES).create(at);
+            let file = Checked::open(at).map_err(Error::at(at))?;
+            let database =
+                Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(file);
             Ok(Self { database: database.map_err(|it| failure(at, it.into()))?, path: at.into() })
         };
-        if !path.exists() {
+        if !path.exists() || fs::metadata(&path).is_ok_and(|it| it.len() == 0) {
             fs::remove_file(&draft).ok();
             open(&draft)?.change(|_| Ok(()))?;
             // The new index may never learn all that a deleted one knew.
@@ -96,7 +99,8 @@ impl Index {
         work: impl FnOnce(&mut Tables) -> Result<T>,
     ) -> std::result::Result<T, Error> {
         let change = || {
-            let transaction = self.database.begin_write()?;
+            let mut transaction = self.database.begin_write()?;
+            transaction.set_two_phase_commit(true);
             let result = work(&mut Tables::open(&transaction)?)?;
             transaction.commit()?;
             Ok(result)
@@ -106,15 +110,17 @@ impl Index {
 }
 
 fn failure(path: &Path, cause: redb::Error) -> Error {
-    match cause {
+    let cause = match cause {
         redb::Error::Io(cause) if cause.kind() != io::ErrorKind::InvalidData => {
-            Error::at(path)(cause)
+            return Error::at(path)(cause);
         }
-        cause => refusal(
-            path,
-            format!("{cause}: if that lasts, delete this file, and the next run makes it anew"),
-        ),
-    }
+        redb::Error::Io(cause) => cause.to_string(),
+        cause => cause.to_string(),
+    };
+    refusal(
+        path,
+        format!("{cause}: if that lasts, delete this file, and the next run makes it anew"),
+    )
 }
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {

@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `plan` | works out from the network what each top should hold, and touches no disk |
 //! | `index` | remembers that, and which keys are *pending* |
+//! | `checked` | is the index's file, and notices rot in it |
 //! | `settle` | makes the disk right at the pending keys |
 //! | `disk` | has the mark, the lock and the shelf, and makes every move |
 //! | `lists` | writes the checksums and the other lists |
@@ -16,6 +17,7 @@
 //! only by one rename, and a name on the shelf says what its bytes are. So any run can go on from any other, and even
 //! the index can be made anew. See `journal/mirror.md`.
 
+mod checked;
 mod disk;
 mod index;
 mod lists;

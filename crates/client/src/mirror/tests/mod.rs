@@ -319,3 +319,54 @@ fn only_an_empty_or_marked_folder_opens_and_for_one_run_at_a_time() {
     fs::write(dir.join("notes"), "mine").unwrap();
     Mirror::open(&dir, network).unwrap();
 }
+
+#[tokio::test]
+async fn a_run_on_a_rotted_index_is_right_or_says_what_to_delete_and_loses_nothing() {
+    let mut refusals = 0;
+    for seed in 0..40 {
+        let (mut archive, mut dice) = (Archive::new(), fastrand::Rng::with_seed(seed));
+        let mut wanted = Files::new();
+        for number in 0..20 {
+            let path = format!("box/{number:0100}");
+            archive.put(&path, &path).await;
+            wanted.insert(format!("maps/{path}"), path.into());
+        }
+        archive.put("log", "first").await;
+        archive.run(PLAIN).await;
+        archive.put("log", "second").await;
+        wanted
+            .extend([("maps@21/log".into(), "first".into()), ("maps/log".into(), "second".into())]);
+
+        let index = archive.dir().join(disk::NOTES).join("index");
+        let mut bytes = fs::read(&index).unwrap();
+        let used = Vec::from_iter((0..bytes.len()).filter(|at| bytes[*at] != 0));
+        let at = *dice.choice(&used).unwrap();
+        let end = bytes.len().min(at + 20_000);
+        match seed % 5 {
+            0 => bytes[at] ^= 1 << dice.u8(..8),
+            1 => bytes[at..end].fill(0),
+            2 => dice.fill(&mut bytes[at..end]),
+            3 => bytes.copy_within(at..end, 4096),
+            _ => bytes.truncate([0, 100, at][dice.usize(..3)]),
+        }
+        fs::write(&index, bytes).unwrap();
+
+        let (reader, newest) = (archive.memory.reader(), archive.versions[21].clone());
+        let run = async {
+            let (mirror, subject) =
+                (Mirror::open(&archive.dir(), Hash([1; 32]))?, Subject::Collection(newest));
+            mirror.update((&reader, BTreeSet::new()), &subject, VERIFY, &|_| {}).await
+        };
+        if let Err(cause) = run.await {
+            let said = cause.to_string();
+            assert!(said.contains("index") && said.contains("delete this file"), "{seed}: {said}");
+            fs::remove_file(&index).unwrap();
+            archive.run(PLAIN).await;
+            refusals += 1;
+        }
+        let mut found = archive.summed();
+        found.retain(|key, _| key.contains('/'));
+        assert!(found == wanted && archive.shelf().is_empty(), "seed {seed}");
+    }
+    assert!(refusals >= 20, "only {refusals} seeds have hit a page in use");
+}
