@@ -47,3 +47,10 @@ One run each, on loopback with five nodes, three busy cores and the `edit` profi
 
 The list then had 0.9 MB, and `deny list` read it in 0.02 s. A large archive has not been timed: each `deny add` reads all of its newest manifests, and caches none.
 The outside scenarios `denied`, `browsing`, `searched` and `refusals` passed at seed 61.
+
+## Purged folders
+
+A purge can be undone, but a purged page counted as one that nobody would ever read. So its denial was called complete with only the folder's own link, and a path through it was said not to exist.
+It is now treated as a withdrawn page is. The gateway cannot know whether the steward still has the copy, so `--purged-for-good` states that. Without the flag, one purged version of a name fails each denial of a path in it.
+
+No default can deny a hidden folder's files: only its pages name them, and nodes give those to nobody but the steward. Judging all hidden chunks on every path would let a stranger's withdrawn folder close the collection's own undone records. So the command fails, and says what it has not denied.

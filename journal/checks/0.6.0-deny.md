@@ -26,6 +26,6 @@ It ran real processes on three shared cores, with unoptimised builds. Each figur
 ## Left
 
 - Without `--steward`, a file that the withdrawal has spared stays served until the command is repeated, and the command fails. 0.5.0 refused that file after the undo.
-- Of a purged folder only its own link is denied, and the denial counts as complete, although a purge can now be undone. This is by reading, and among the guide's limits.
+- Of a purged folder only its own link is denied, and the denial counts as complete, although a purge can now be undone. [Mended since.](../deny-list.md#purged-folders)
 - Each denial of a withdrawn folder stores all withdrawn chunks, at 71 bytes each. With the most that can be withdrawn, the seventh would not fit the file, and the command would say so.
 - Not tried: an upload's minute on real processes, and a deny list on Windows.

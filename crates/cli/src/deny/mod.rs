@@ -84,6 +84,9 @@ struct Search {
     /// The steward's folder, whose key can read the folders that are withdrawn
     #[arg(long, value_name = "DIR")]
     steward: Option<PathBuf>,
+    /// No purge will be undone, so the denial is complete without what is purged
+    #[arg(long)]
+    purged_for_good: bool,
 }
 
 impl Command {
@@ -166,7 +169,8 @@ impl Search {
 
     async fn resolver(&self, client: &Client) -> Result<Resolver> {
         let new = if self.steward.is_some() { Resolver::for_steward } else { Resolver::new };
-        Ok(new(&client.reader(), client.likely_takedowns().await?))
+        let resolver = new(&client.reader(), client.likely_takedowns().await?);
+        Ok(resolver.with_final_purges(self.purged_for_good))
     }
 
     async fn finish(
@@ -308,7 +312,11 @@ fn row(denial: &Denial) -> Value {
 fn describe(denial: &Denial) -> String {
     let Denial { number, record, note, is_complete, chunks, .. } = denial;
     let (files, chunks) = (count(files(denial), "file"), count(chunks.len(), "chunk"));
-    let state = if *is_complete { "" } else { " It is incomplete: add it again." };
+    let state = if *is_complete {
+        ""
+    } else {
+        " It is INCOMPLETE, so some of it may be served: add it again."
+    };
     let note = if note.is_empty() { String::new() } else { format!(" Note: {note:?}") };
     format!("Denial {number} ({record:?}) covers {files} and {chunks}.{state}{note}")
 }

@@ -211,3 +211,46 @@ fn an_old_list_stops_a_gateway_which_prints_the_command_that_converts_it() -> Re
     assert_eq!(status("a/x")?, "451");
     Ok(())
 }
+
+#[test]
+fn a_folder_that_is_denied_while_purged_is_not_called_complete_and_stays_denied_after_the_undo()
+-> Result<()> {
+    let network = start("--nodes 5 --elders 1 --gateways 0");
+    let (shell, dir) = (Shell::of(&network), network.dir().join("steward"));
+    shell.script("mkdir -p box/in; echo private > box/in/letter")?;
+    let folder = shell.run("put box")?;
+    let letter = shell.json(&format!("ls {folder}/in"))?["entries"][0]["link"].clone();
+    let letter = letter.as_str().context("no link")?;
+    let steward = |what: &str| shell.run(&format!("steward {what} --yes --dir {}", dir.display()));
+    let deny = |rest: &str| shell.json(&format!("deny add {folder}{rest}"));
+    deny(" --deny-list before")?;
+    steward(&format!("withdraw {folder}"))?;
+    steward("purge 1")?;
+    let refusal = wait_for("the purge", || {
+        let said = shell.script(&format!(
+            "rm -f denied; ! sectionstore deny add {folder} --deny-list denied 2>&1"
+        ))?;
+        said.contains("while it is purged").then_some(said).context("not yet")
+    })?;
+    assert!(refusal.contains("INCOMPLETE") && refusal.contains("NOT denied"), "{refusal}");
+    let inner = deny("/in --deny-list other").unwrap_err().to_string();
+    assert!(inner.contains("is not denied") && inner.contains("while it is purged"), "{inner}");
+    let gone = deny(" --deny-list other --purged-for-good")?;
+    assert_eq!(gone["denials"][0]["complete"], true);
+
+    steward("purge --undo 1")?;
+    steward("withdraw --undo 1")?;
+    let gateway = shell.spawn(GATEWAY, "log");
+    gateway.says("denial 1 is incomplete")?;
+    let url = gateway.says("http://")?;
+    shell.script("mkdir later; cp box/in/letter later/copy")?;
+    let later = wait_for("the undoing", || shell.run("put later"))?;
+    let status = |link: &str| status(&shell, &format!("{url}/a/{link}"));
+    // That is what the command has said that it does not deny.
+    wait_until("the gateway", || Ok(status(&format!("{later}/copy"))? == "200"))?;
+    assert_eq!([status(letter)?, status(&format!("{folder}/in/letter"))?], ["451"; 2]);
+    wait_for("the whole denial", || deny(" --deny-list denied"))?;
+    wait_until("the copy", || Ok(status(&format!("{later}/copy"))? == "451"))?;
+    assert_eq!(fs::read(shell.path("denied"))?, fs::read(shell.path("before"))?);
+    Ok(())
+}

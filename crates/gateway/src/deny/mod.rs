@@ -23,9 +23,9 @@ use sectionstore_protocol::Address;
 use sectionstore_protocol::notice::{Takedown, Takedowns};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
-use tracing::{error, info};
+use tracing::{error, info, warn};
 
-use self::file::{BadList, Contents, Denials};
+use self::file::{BadList, Contents, Denial, Denials};
 use self::notices::Heard;
 pub(crate) use self::notices::unless_withdrawn;
 pub(crate) use self::verdict::{Admitted, ListedRow};
@@ -68,6 +68,11 @@ impl Source {
         {
             error!(
                 "cannot write {witness:?}, so a deny list that is emptied stops no start: {cause}"
+            );
+        }
+        for Denial { number, record, .. } in list.all().iter().filter(|it| !it.is_complete) {
+            warn!(
+                "denial {number} is incomplete, so some of {record:?} may be served: add it again"
             );
         }
         Ok(Some(Listed::new(&list)))

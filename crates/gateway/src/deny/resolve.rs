@@ -8,8 +8,9 @@
 //! the others back. A link has no such path, and only a person can tell whether its folder is a stranger's copy or an
 //! earlier state of the collection's own. So that is asked.
 //!
-//! What cannot be read spares nothing, and makes the denial incomplete. Only the steward can read a withdrawn page. What
-//! lies under it is withdrawn too, or was spared. So anyone else's denial takes all withdrawn chunks, and holds after an undo.
+//! What cannot be read spares nothing, and makes the denial incomplete. Only the steward can read a withdrawn page, and
+//! nobody a purged one, but both can come back. What lies under such a page is taken down too, or was spared. So the denial
+//! takes all chunks that are taken down, and says what that leaves out.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
@@ -26,8 +27,9 @@ use super::unless_withdrawn;
 const VERSIONS_AT_ONCE: usize = 32;
 /// The links and chunks of one denial. So many nearly fill a list's file.
 const MOST_ITEMS: usize = 2_000_000;
-const ALL_WITHDRAWN: &str = "all that is withdrawn now stays refused by its own link, until you repeat \
-                             this with --steward or after an undo";
+const UNKNOWN_FILES: &str = "its files are NOT denied where another folder has them, nor those that the \
+                             takedown has spared; meanwhile all that is withdrawn now, or purged, stays \
+                             refused by its own link";
 
 /// A record on its way to a denial.
 pub struct Finding {
@@ -45,8 +47,8 @@ pub struct Finding {
     pub is_in_doubt: bool,
     /// Chunks that an earlier release has denied for it. A link that names only such chunks is not spared either.
     pub never_spared: HashSet<Address>,
-    /// Whether a page within its targets is withdrawn.
-    has_withdrawn_page: bool,
+    /// Whether a page within its targets is taken down, and may come back.
+    has_hidden_page: bool,
     /// What its path leads to in the newest version.
     later_states: Vec<(String, Link)>,
 }
@@ -64,19 +66,37 @@ pub struct Sparing {
 pub struct Resolver {
     reader: Reader,
     takedowns: Takedowns,
+    are_purges_final: bool,
 }
 
 impl Resolver {
     /// The `takedowns` tell what is withdrawn from what is lost.
     pub fn new(reader: &Reader, takedowns: Takedowns) -> Self {
-        Self { reader: unless_withdrawn(reader, takedowns.clone()), takedowns }
+        Self {
+            reader: unless_withdrawn(reader, takedowns.clone()),
+            takedowns,
+            are_purges_final: false,
+        }
     }
 
     /// The same for a `reader` with the steward's key, to which nodes give what is withdrawn.
     pub fn for_steward(reader: &Reader, takedowns: Takedowns) -> Self {
         let own = takedowns.clone();
         let check = move |it| if own.is_purged(&it) { Err(Error::TakenDown(it)) } else { Ok(()) };
-        Self { reader: reader.clone().with_filter(check), takedowns }
+        Self { reader: reader.clone().with_filter(check), takedowns, are_purges_final: false }
+    }
+
+    /// Takes the operator's word for whether what is purged will never come back.
+    #[must_use]
+    pub fn with_final_purges(self, are_purges_final: bool) -> Self {
+        Self { are_purges_final, ..self }
+    }
+
+    /// Whether `page` is taken down, and may come back.
+    fn is_hidden(&self, page: &Address) -> bool {
+        self.takedowns
+            .of(page)
+            .is_some_and(|it| it == Takedown::Withdrawn || !self.are_purges_final)
     }
 
     /// Finds the targets of `record`, which takes only a few reads. If it has a name, that is at `head`.
@@ -89,7 +109,7 @@ impl Resolver {
             places: Vec::new(),
             is_in_doubt: false,
             never_spared: HashSet::new(),
-            has_withdrawn_page: false,
+            has_hidden_page: false,
             later_states: Vec::new(),
         };
         if let Err(cause) = self.find_targets(&mut finding, head).await {
@@ -100,6 +120,9 @@ impl Resolver {
         if finding.denial.targets.is_empty() && finding.problems.is_empty() {
             finding.problems.push(match is_found {
                 true => "it is empty, and all that are have one link: remove it with `rm`".into(),
+                false if self.are_purges_final => {
+                    "its path leads nowhere, or into what is purged".into()
+                }
                 false => Error::NoSuchPath(finding.record.path.clone()).to_string(),
             });
         }
@@ -150,8 +173,15 @@ impl Resolver {
     fn problem(&self, path: &str, cause: &Error) -> Option<String> {
         match cause {
             Error::Flawed(..) => None,
-            Error::TakenDown(it) if self.takedowns.of(it) == Some(Takedown::Purged) => None,
-            Error::TakenDown(_) => Some(format!("{path:?} cannot be read while it is withdrawn")),
+            Error::TakenDown(it) if self.takedowns.is_purged(it) => self.is_hidden(it).then(|| {
+                format!(
+                    "{path:?} cannot be read while it is purged (add --steward once the purge is undone, \
+                     or --purged-for-good if it never will be)"
+                )
+            }),
+            Error::TakenDown(_) => Some(format!(
+                "{path:?} cannot be read while it is withdrawn (add --steward, or wait for an undo)"
+            )),
             _ => Some(format!("{path:?} cannot be read ({cause})")),
         }
     }
@@ -198,12 +228,16 @@ impl Resolver {
                     own.spare(finding);
                 }
             }
-            let Finding { denial, problems, has_withdrawn_page, .. } = finding;
+            let Finding { denial, problems, has_hidden_page, .. } = finding;
             let has_read_it =
                 |old: &Denial| old.is_complete && old.targets.is_superset(&denial.targets);
-            if *has_withdrawn_page && !list.all().iter().any(has_read_it) {
+            if *has_hidden_page && !list.all().iter().any(has_read_it) {
                 denial.chunks.extend(self.takedowns.all(Takedown::Withdrawn));
-                problems.push(ALL_WITHDRAWN.into());
+                denial
+                    .chunks
+                    .extend(self.takedowns.all(Takedown::Purged).filter(|it| self.is_hidden(it)));
+                // Only the first few are shown.
+                problems.insert(problems.len().min(1), UNKNOWN_FILES.into());
             }
             denial.is_complete = problems.is_empty();
         }
@@ -250,8 +284,7 @@ impl Visitor for Within<'_> {
 
     fn unread(&mut self, path: &str, cause: Error) {
         if let Error::TakenDown(page) | Error::Unavailable(page) = &cause {
-            self.finding.has_withdrawn_page |=
-                self.resolver.takedowns.of(page) == Some(Takedown::Withdrawn);
+            self.finding.has_hidden_page |= self.resolver.is_hidden(page);
         }
         self.finding.problems.extend(self.resolver.problem(path, &cause));
     }
