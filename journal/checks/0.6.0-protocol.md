@@ -5,7 +5,7 @@ On real processes in namespaces, with the release builds of 0.5.0 and of this re
 | what we tried | outcome |
 |---|---|
 | 12 nodes of 0.5.0, upgraded one by one, with an old and a new gateway and publisher at work. Then each was killed in turn, all were restarted, two were paused, and the founder left. | No read or `put` failed. The rules changed with the tenth node. `audit` passed. |
-| In that run, a write through S3 and at once an `rm` with a fresh `--map-dir`, 442 times. Also some 330 edits of one path in a row, by old and new programs. | One `rm` was refused, as all the elders restarted while it ran. It blames "another publisher". `docs/commands.md` now says when that happens. |
+| In that run, a write through S3 and at once an `rm` with a fresh `--map-dir`, 442 times. Also some 330 edits of one path in a row, by old and new programs. | One `rm` was refused, as all the elders restarted while it ran. It blamed "another publisher", and now names the restart among its causes. |
 | The same `rm` after `aws s3 cp`, boto3 and `put --no-wait`, behind emulated homes with round trips of up to 200 ms and 2% loss. | None of 52 was refused. |
 | Two sections, of which only `/1` was upgraded, and then merged. | The merged section went on under 5, and moved to 6 with the other nodes. Old and new programs worked throughout. |
 | The same after a re-founding of `/1`. | Both sides worked, and merged only once `/0` was upgraded. `status` says "about to merge" meanwhile, and not why it waits. |

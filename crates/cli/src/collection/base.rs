@@ -5,6 +5,7 @@
 //!
 //! The elders say which version they had before the start. Those of protocol 5 cannot, and there the versions' dates decide.
 
+use std::fmt::Display;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
@@ -22,6 +23,27 @@ const SLOW_START: Duration = Duration::from_secs(5);
 
 /// A version is dated before it is saved, and its publisher waits so long for the decision.
 const UNDECIDED_MS: u64 = 600_000;
+
+/// The version that a change is meant for.
+#[derive(Clone, Copy)]
+pub struct Base {
+    pub head: Option<Head>,
+    /// Whether the elders have vouched for no version at all, so that later ones may be older than the command too.
+    pub is_unvouched: bool,
+}
+
+impl Base {
+    /// Says that `what` has changed since.
+    pub fn blame(&self, what: impl Display) -> String {
+        match self.is_unvouched {
+            false => format!("another publisher has changed {what} meanwhile"),
+            true => format!(
+                "a version has changed {what}, and the elders cannot say whether that was before this command \
+                 began: they have restarted since, too few answer, or they remember only newer versions"
+            ),
+        }
+    }
+}
 
 /// A command's beginning.
 pub struct Start {
@@ -56,16 +78,19 @@ impl Start {
         client: &Client,
         name: &Name,
         head: Option<Head>,
-    ) -> Result<Option<Head>, Error> {
-        let Some(head) = head.filter(|head| self.is_unknown(head)) else { return Ok(head) };
+    ) -> Result<Base, Error> {
+        let sure = |head| Base { head, is_unvouched: false };
+        let Some(head) = head.filter(|head| self.is_unknown(head)) else { return Ok(sure(head)) };
         // The clock may have been set since an earlier run.
         if self.is_resumed && self.known.is_some() {
-            return Ok(self.known);
+            return Ok(sure(self.known));
         }
-        match client.decided_before(name, || self.elapsed()).await? {
-            Some(number) => self.base_up_to(&client.reader(), head, number).await,
-            None => self.base_by_dates(&client.reader(), head).await,
-        }
+        let vouched = client.decided_before(name, || self.elapsed()).await?;
+        let head = match vouched {
+            Some(number) => self.base_up_to(&client.reader(), head, number).await?,
+            None => self.base_by_dates(&client.reader(), head).await?,
+        };
+        Ok(Base { head, is_unvouched: vouched == Some(0) })
     }
 
     fn is_unknown(&self, head: &Head) -> bool {
@@ -143,12 +168,12 @@ impl KeptBase {
     }
 
     /// That of an earlier run which has not ended, or else `own`, which is then kept.
-    pub fn or(&self, own: Option<Head>) -> Option<Head> {
+    pub fn or(&self, own: Base) -> Base {
         let Some(path) = &self.0 else { return own };
-        if let Some(earlier) = fs::read(path).ok().and_then(|bytes| codec::decode(&bytes).ok()) {
-            return earlier;
+        if let Some(head) = fs::read(path).ok().and_then(|bytes| codec::decode(&bytes).ok()) {
+            return Base { head, ..own };
         }
-        self.set(own);
+        self.set(own.head);
         own
     }
 

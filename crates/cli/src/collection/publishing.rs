@@ -17,11 +17,10 @@ use sectionstore_client::{
 use sectionstore_protocol::Hash;
 use sectionstore_protocol::client::PublishError;
 use sectionstore_protocol::history::Invalid;
-use sectionstore_protocol::names::Head;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
-use super::base::{KeptBase, Start, canonical};
+use super::base::{Base, KeptBase, Start, canonical};
 use super::change::{Applied, warn_of_twins};
 use super::rows::LeftOverRows;
 use super::summary::Summary;
@@ -149,7 +148,7 @@ impl Publishing {
         &self,
         client: &Client,
         (grant, publisher): (&Grant, &Publisher),
-        (name, base, kept): (&Name, Option<Head>, &KeptBase),
+        (name, base, kept): (&Name, Base, &KeptBase),
         change: &CollectionChange,
     ) -> Result<(CollectionVersion, Option<Summary>, Applied)> {
         let (reader, mut publisher, mut shown) = (client.reader(), publisher.clone(), None);
@@ -179,19 +178,17 @@ impl Publishing {
                 }
                 return Ok((newest.clone(), None, applied));
             }
-            if newest.as_ref().map(CollectionVersion::head) != base {
+            if newest.as_ref().map(CollectionVersion::head) != base.head {
                 let is_foreseen =
-                    change.is_foreseen(&keeping, (base, newest.as_ref()), &applied).await;
+                    change.is_foreseen(&keeping, (base.head, newest.as_ref()), &applied).await;
                 if !matches!(is_foreseen, Ok(true)) {
                     // Whoever runs it again has been told.
                     kept.forget();
                 }
                 ensure!(
-                    is_foreseen.with_context(|| format!(
-                        "not published: another publisher has changed {name} meanwhile"
-                    ))?,
-                    "not published: another publisher has changed the same part of {name} meanwhile; \
-                     see `{} diff {name}`, and run this again if it is still right",
+                    is_foreseen.with_context(|| format!("not published: {}", base.blame(name)))?,
+                    "not published: {}; see `{} diff {name}`, and run this again if it is still right",
+                    base.blame(format_args!("the same part of {name}")),
                     program()
                 );
             }

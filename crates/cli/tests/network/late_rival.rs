@@ -54,3 +54,29 @@ fn an_edit_does_not_undo_a_version_that_was_dated_before_its_start_and_decided_a
     ensure!(shell.run("get maps/page -o -")? == "ours");
     Ok(())
 }
+
+#[test]
+fn an_edit_blames_no_other_publisher_if_all_elders_have_restarted_since_it_began() -> Result<()> {
+    let network = start("--nodes 5 --elders 4");
+    let shell = Shell::of(&network);
+    wait_until("the newest rules", || {
+        Ok(shell.json("status")?["sections"][0]["protocol"] == PROTOCOL)
+    })?;
+    shell.script(
+        "echo first > first; echo ours > ours; sectionstore put first --into sample/page --no-wait",
+    )?;
+    let (put, nodes) = ("put ours --into sample/page --no-wait --map-dir maps", network.nodes()?);
+    nodes.iter().try_for_each(|node| network.kill(node))?;
+    let ours = shell.spawn(put, "ours.log");
+    wait_for("its start", || shell.script("ls maps/*.start"))?;
+    ours.signal(Signal::STOP)?;
+    network.restart(&nodes)?;
+    wait_for("a quorum", || shell.run("get sample/page -o -"))?;
+    // A run that fails hands its start on to the next.
+    drop(ours);
+    let refusal = shell.run(put).unwrap_err().to_string();
+    ensure!(refusal.contains("have restarted") && !refusal.contains("publisher"), "{refusal}");
+    shell.run(put)?;
+    ensure!(shell.run("get sample/page -o -")? == "ours");
+    Ok(())
+}
