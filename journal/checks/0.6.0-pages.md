@@ -15,7 +15,7 @@ Goobi, Kitodo, the DFG viewer, OCR-D, Transkribus, Chronicling America, the Inte
 
 ## Found and left
 
-- `withdraw` does not name a TIFF of many pages, unless it lies beside the volume's folder under its name. Its line "Withdrawal 1 (...)" prints a name's control characters raw, as in 0.5.0.
+- `withdraw` does not name a TIFF of many pages, unless it lies beside the volume's folder under its name. Its line "Withdrawal 1 (...)" printed a name's control characters raw, as in 0.5.0, which is mended since.
 - Hits open the text, and no wrong sheet, for Transkribus's `page/`, for a folder for each sheet, and for `access/` beside `objects/`. 0.5.0 opened the scan in the last.
 - A search misses an escaped word in JSON that is itself a string within JSON. It does not read an HTML page's scripts. A hit by an escaped word outside a `.json` has its path as its snippet.
 - While anything is taken down, a gateway that starts writes anew each segment with deleted items. With 30,000 texts and an index of 139 MB that took 8 s of one core. Searches were answered meanwhile, but a new version's were complete only after 9 s.

@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::error::ErrorKind;
-use indicatif::{MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
+use indicatif::{
+    HumanDuration, MultiProgress, ProgressBar, ProgressFinish, ProgressState, ProgressStyle,
+};
 use serde::Serialize;
 use tracing_subscriber::EnvFilter;
 
@@ -47,7 +49,7 @@ impl Console {
         // An audit's JSON may be larger than memory.
         let written = match self.json {
             true => serde_json::to_writer(&mut out, json).map_err(io::Error::from),
-            false => out.write_all(text.to_string().trim_end().as_bytes()),
+            false => out.write_all(harmless(text).trim_end().as_bytes()),
         };
         match written.and_then(|()| writeln!(out)).and_then(|()| out.flush()) {
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
@@ -67,7 +69,19 @@ pub fn note(text: impl Display) {
         return tracing::info!(target: NOTES, "{text}");
     }
     // If standard error is gone, there is nowhere left to say so.
-    writeln!(io::stderr(), "{text}").ok();
+    writeln!(io::stderr(), "{}", harmless(text)).ok();
+}
+
+/// Anyone may have chosen a name within `text`, so it must not be able to steer the terminal.
+fn harmless(text: impl Display) -> String {
+    let mut shown = String::new();
+    for letter in text.to_string().chars() {
+        match letter.is_control() && !"\n\t".contains(letter) {
+            true => shown.extend(letter.escape_default()),
+            false => shown.push(letter),
+        }
+    }
+    shown
 }
 
 /// Prints why a command failed.
@@ -138,9 +152,18 @@ pub fn start_logging(filter: &str, format: LogFormat) {
 /// A progress bar in indicatif's `template`. It shows only on a terminal, until it is dropped.
 pub fn progress(template: &str) -> ProgressBar {
     let style = ProgressStyle::with_template(template).expect("our templates are well formed");
+    let style = style.with_key("eta", |state: &ProgressState, out: &mut dyn std::fmt::Write| {
+        out.write_str(&time_left(state.eta())).ok();
+    });
     let bar = BARS.add(ProgressBar::new(0).with_style(style).with_finish(ProgressFinish::AndClear));
     bar.enable_steady_tick(REDRAW);
     bar
+}
+
+/// While nothing moves, the estimate grows without bound.
+pub fn time_left(estimate: Duration) -> String {
+    const YEAR: Duration = Duration::from_hours(365 * 24);
+    if estimate < YEAR { format!("{:#}", HumanDuration(estimate)) } else { "unknown time".into() }
 }
 
 /// Lets `print` write lines while a progress bar may be showing.
@@ -180,4 +203,19 @@ pub async fn confirm(yes: bool, warning: &str) -> Result<()> {
         anyhow::ensure!(answer.trim() == "yes", "nothing is done, as you have not typed yes");
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_cannot_steer_the_terminal() {
+        assert_eq!(harmless("1 (maps/\u{1b}[2J\rä)\n\tnext"), "1 (maps/\\u{1b}[2J\\rä)\n\tnext");
+    }
+
+    #[test]
+    fn a_stalled_transfer_has_no_estimate() {
+        assert_eq!([Duration::from_secs(7), Duration::MAX].map(time_left), ["7s", "unknown time"]);
+    }
 }
