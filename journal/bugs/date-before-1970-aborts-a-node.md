@@ -1,6 +1,6 @@
 # A date before 1970 aborted a node
 
-**Closed in 0.6.0 for handshakes with peers. Open for those with relays.**
+**Closed in 0.6.0.**
 
 **Found by** an independent test of clocks, with a library that fakes the date. Linux's own clock does not take such a date.
 
@@ -15,4 +15,8 @@
 **A handshake that is under way** as the clock jumps still aborted in 0.5.0. iroh hands its TLS settings to our copy of noq-proto by value, which now gives them a clock that stops at 1970
 (`a_date_that_jumps_to_before_1970_during_a_handshake_aborts_nothing`).
 
-**What is left.** iroh-relay builds the settings for its TCP connections itself, and offers no way to their clock. So a jump in the two seconds before a node leaves can still meet a handshake with a relay (`a_date_that_jumps_to_before_1970_during_a_handshake_with_a_relay_aborts_nothing`, which is expected to fail). To mend that takes a changed copy of iroh-relay or rustls.
+**A handshake with a relay.** iroh-relay builds the settings for its TCP connections itself, and offers no way to their clock. So that one panic is let through: it ends the relay's task, which iroh starts again.
+iroh does not pause before it does, so at such a date we offer a relay only a signature that it cannot make. It then refuses before rustls reads the date, and iroh backs off as usual.
+`a_date_that_jumps_to_before_1970_during_a_handshake_with_a_relay_aborts_nothing` now passes.
+
+A changed copy of rustls-pki-types would need one line. But we would then keep a library that parses certificates up to date by hand, for a date that Linux does not take.

@@ -1,6 +1,6 @@
 //! What a panic costs.
 //!
-//! A broken invariant of our own aborts the program, as does any panic in the background: half a gateway could give
+//! A broken invariant of our own aborts the program, as does any panic in the background but [one](is_of_the_date): half a gateway could give
 //! wrong answers. But libraries parse what strangers send, and some panic on it. Inside [`contain`], a panic in a
 //! library's code ends only that piece of work, and is logged and counted.
 //!
@@ -35,6 +35,8 @@ pub fn abort_on_panics() {
                 place,
                 cause, "a library has panicked, which costs one request: please report this"
             );
+        } else if is_of_the_date(panic) {
+            error!("a handshake with a relay has failed, as this machine's date is before 1970");
         } else {
             report(panic);
             std::process::abort();
@@ -45,6 +47,13 @@ pub fn abort_on_panics() {
 fn is_ours(panic: &PanicHookInfo) -> bool {
     let crates = Path::new(file!()).ancestors().nth(3).unwrap_or(Path::new(""));
     panic.location().is_none_or(|place| Path::new(place.file()).starts_with(crates))
+}
+
+/// Whether rustls has read a date before 1970. Only handshakes with relays use its clock, and iroh lets us name no other.
+/// iroh gives each relay a task of its own, and starts that again.
+fn is_of_the_date(panic: &PanicHookInfo) -> bool {
+    panic.location().is_some_and(|place| place.file().contains("rustls-pki-types"))
+        && panic.payload_as_str().is_some_and(|cause| cause.contains("SystemTimeError"))
 }
 
 /// None if a library has panicked.

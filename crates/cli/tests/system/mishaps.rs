@@ -176,9 +176,8 @@ fn a_node_names_its_public_address_although_its_machine_has_many_bridges() -> Re
     Ok(())
 }
 
-/// Open: journal/bugs/date-before-1970-aborts-a-node.md. The relay is frozen while the node dials it.
+/// The relay is frozen while the node dials it.
 #[test]
-#[should_panic(expected = "it aborts")]
 fn a_date_that_jumps_to_before_1970_during_a_handshake_with_a_relay_aborts_nothing() {
     let internet = Internet::new().unwrap();
     let machine = internet.server().unwrap();
@@ -200,8 +199,11 @@ fn a_date_that_jumps_to_before_1970_during_a_handshake_with_a_relay_aborts_nothi
         wait_for("the start of a handshake", || machine.run(unread)).unwrap();
         machine.run(&format!("echo -{offset} > new; mv new clock")).unwrap();
         relay.signal(Signal::CONT).unwrap();
-        wait_until("its end", || Ok(node.count("panicked") + node.count("before 1970") > 0))
+        wait_until("its end", || Ok(node.count("panicked at") + node.count("keeps off") > 0))
             .unwrap();
-        assert_eq!(node.count("panicked"), 0, "it aborts");
+        assert_eq!(node.count("panicked at"), 0, "it aborts");
+        let returns = node.count("relay=Some");
+        machine.run("echo +0 > new; mv new clock").unwrap();
+        wait_until("its relay", || Ok(node.count("relay=Some") > returns)).unwrap();
     }
 }

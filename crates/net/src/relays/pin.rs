@@ -66,6 +66,8 @@ impl ServerCertVerifier for Pinned {
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        vec![SignatureScheme::ED25519]
+        // A relay then refuses before rustls reads the date. iroh pauses after a refusal, and not after a panic.
+        let is_hopeless = crate::is_before_1970();
+        vec![if is_hopeless { SignatureScheme::ED448 } else { SignatureScheme::ED25519 }]
     }
 }
