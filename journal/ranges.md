@@ -13,6 +13,9 @@ At `/c/NAME/path`, a file that was replaced within a day gives no later part wit
 
 **Finding replaced files.** 0.5.0 looked the path up in every version of the day, for each file, but only for wget and rclone. Now every read needs the answer, for `Accept-Ranges`, and S3 makes up to 86,400 versions a day. So each version is compared once with the one before it, and a request looks only into those that changed its path. A name that is a day old costs nothing. A whole read runs beside the lookup. It waits a second for it at most, and for a file of up to 8 MiB only 5 ms.
 
+A new gateway's first later part on a busy name cannot be as quick as in 0.5.0, which did not look, and joined versions. Any one of the day's versions may have had another file there, so each must be read.
+For 1,000 versions in memory, with a delay on each read, that takes 200 round trips with 16 comparisons at once, and 153 with 64, which is what we use. The rest is the walk over the records. A validator or a number needs none of it.
+
 **A wrong guess.** We meant to refuse only rclone's listing. But its date, which stood for the content, was an invented answer too, and without one `rclone copy` of a single file would pass over a correction of the same length. So its `HEAD` is refused as well. rclone shows only the status line, so the advice is there.
 
 **The trial,** on real processes, once each. None joined two versions.

@@ -24,7 +24,8 @@ const NAMES: usize = 64;
 /// A name's take about 3 MB. Beyond that, a version is looked into for every path.
 const MOST_PATHS: usize = 20_000;
 const SIGHTINGS: usize = 4096;
-const VERSIONS_AT_ONCE: usize = 16;
+/// A new gateway compares all of the day's versions before its first later part, at a few small reads each.
+const VERSIONS_AT_ONCE: usize = 64;
 /// After a version's record could not be read.
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 

@@ -135,7 +135,7 @@ async fn a_days_versions_hold_up_no_small_read_and_are_read_many_at_a_time() {
     let began = Instant::now();
     assert_eq!(text(site.get("/c/rolls/a", &[]).await).await, "1884");
     assert!(began.elapsed() < 5 * fetch, "{:?}", began.elapsed());
-    sleep(400 * fetch).await;
+    sleep(180 * fetch).await;
     site.memory.state().delay = Duration::ZERO;
     site.memory.state().reads = 0;
     assert_eq!(header(&site.get("/c/rolls/a", &[]).await, "accept-ranges"), "bytes");
