@@ -1,6 +1,6 @@
 # A withdrawn version moves files' times forward
 
-**Narrowed in 0.6.0:** the guide's steps keep the times. It stays if the theft is undone in another way than by a whole `restore`, or past the note's limits. An independent test of S3 found it in 0.4.0.
+**Narrowed in 0.6.0:** a theft that any command undoes keeps the times. It stays for other withdrawals of a version, and past the note's limits: see [what stays](#what-stays). An independent test of S3 found it in 0.4.0.
 
 **How it showed.** After `restore` and `withdraw --written-by`, an untouched file had the time of the `restore`. `aws s3 sync` passed over a correction that had been made before.
 
@@ -21,11 +21,34 @@ A gateway could compare each version as it comes, but one that starts later coul
 
 So it only trades this bug for the worse one, and was taken out.
 
-**The fix for the guide's steps.** The guide runs `restore` before the withdrawal, while the thief's versions can still be read. So `restore` now compares them, and gives its version a row with each path of the good version that any of them has changed (`s3/restored.rs`).
+**The fix for the guide's steps.** The guide runs `restore` before the withdrawal, while the thief's versions can still be read. So `restore` now compares them, and gives its version a row with each path of the good version that any of them has changed (now `s3/noted.rs`).
 A gateway that cannot compare one of those versions dates only these paths anew. The row has hashes of a path and its link, so it keeps no name of the thief's, and none that a later withdrawal hides. A thief can write such a row too, but the honest `restore` that follows is dated by its own.
 
 Only a restore over another grant's versions writes the row, as it gives the name attributes, which each later `put` then looks into. A seeded test has thieves with fast clocks, through `put` and S3, and `theft` in `s3_faults.py` runs on real processes.
 
-**What stays.** A theft that is undone by `rm`, `put` or a restore of a part gets no note, nor does one of over 1,000 versions or 2,000 paths. Those could get one too, but that is not built. Without a note, the argument above holds.
-
 **An independent reading.** The argument for a theft without a note holds, and the note kept the times on real processes, also after a purge and on nodes of 0.5.0. But notes for `rm`, `put` and a restore of a part are left to try, so the bug stays open. A gateway of 0.5.0 passes the note over.
+
+## A note for every edit
+
+The first note had one set of paths for all that a restore undid. That fits no other edit, and it had a hole: a stolen grant has mostly made honest versions too, `withdraw --written-by` hides those as well, and they lay before the note's reach.
+A note now has each comparison by itself, back to the grant's first version, with the times of the rows that it replaced. A gateway replays those in the place of the comparisons that it cannot make, and so comes to the very times that it gave before.
+
+Any edit writes one if the newest version's grant is revoked. That is a fact in the notices, which an edit has at hand, so other edits read nothing more. A note in a withdrawn version does not count.
+A seeded test has 200 histories of two grants, through `put` and S3, and four kinds of cure. `cures` in `s3_faults.py` runs three with `aws`.
+
+## What stays
+
+- A version that is withdrawn although its grant is not revoked, such as the staff's own mistake.
+- A theft that is undone through S3, or by `rm` or `put` before the revocation or after a colleague's version.
+- An edit between the note and the withdrawal, if it changes a folder that the stolen grant has saved.
+- Comparisons past the note's limits.
+
+No note by editors can close those. Which pages will be withdrawn is not known when an edit is made, so every edit would have to note every earlier one.
+
+| stated fact | why it is not built |
+|---|---|
+| Each version states its own changes | The thief states his, and a lie turns time back. Every name would get attributes. |
+| In doubt, keys that may write get the earlier time, and read-only keys the later | It guesses what a key is for. All mirrors of 0.5.0 have keys that write, and would keep a forgery. |
+| In doubt, a listing is refused until staff have answered | Each withdrawal of a folder would stop programs that never look at times. |
+| `withdraw` writes the note as a version of the name | It has no grant, its version would race the publishers', and an urgent withdrawal hides the very pages that the note refers to. |
+| **`withdraw` writes the note, and lists it in a register of the steward's** | This is the one that is left to try. Only the steward knows what is about to be hidden, and can read it afterwards. But the steward's key would then write chunks, gateways would have to find its register across changes of key, and audits, purges and rescues would meet a new kind of record. |

@@ -133,7 +133,11 @@ impl Attributes {
 
     /// Those of `version`, or none.
     pub fn of(reader: &Reader, version: Option<&CollectionVersion>) -> Self {
-        let tree = version.and_then(CollectionVersion::attributes).cloned();
+        Self::in_tree(reader, version.and_then(CollectionVersion::attributes).cloned())
+    }
+
+    /// Those in this `tree`, or none.
+    pub fn in_tree(reader: &Reader, tree: Option<Link>) -> Self {
         Self { reader: reader.clone(), tree, changes: BTreeMap::new(), returned: OnceCell::new() }
     }
 

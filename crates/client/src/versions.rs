@@ -69,8 +69,7 @@ fn pack(files: &Link, attributes: Option<&Link>, dating: Dating) -> Bytes {
 
 /// That field for `edit`, as the version after `previous`.
 pub(crate) fn field(edit: &Edit, previous: Option<&CollectionVersion>) -> Bytes {
-    let attributes = edit.attributes.as_ref().or(previous.map(|it| &it.attributes));
-    pack(edit.link(), attributes.and_then(Option::as_ref), edit.dating)
+    pack(edit.link(), edit.attributes_after(previous), edit.dating)
 }
 
 /// The links of the files and of their attributes in a version's `link` field. None if this release cannot read it.

@@ -60,7 +60,7 @@ pub use crate::deny::file::{BadList, Contents, Denial, Denials};
 pub use crate::deny::resolve::{Finding, Resolver, Sparing};
 pub use crate::panics::abort_on_panics;
 pub use crate::proxy::{TrustedProxy, reader};
-pub use crate::s3::{S3Key, S3Settings, note_restore};
+pub use crate::s3::{S3Key, S3Settings, note_changes};
 use crate::shared::Shared;
 use crate::upload::Uploader;
 

@@ -1,6 +1,6 @@
-"""A file from `put` has "its version's time". If a thief's version is undone by `rm` and then withdrawn, files that nobody
-has touched get the time of the `rm`. `aws s3 sync` then takes them for newer than a correction, and skips that.
-CONTROL=1 undoes it by `restore`, as takedowns.md says."""
+"""A file from `put` has "its version's time". If a thief's version is undone through S3 and then withdrawn, files that nobody
+has touched get the time of that version. `aws s3 sync` then takes them for newer than a correction, and skips that.
+CONTROL=1 undoes it by `rm`, which leaves a note."""
 from common import *
 
 url = network(gateways=1)[0]
@@ -19,7 +19,7 @@ Path("stolen").write_text(ss("steward", "grant", "--dir", "dev/steward", "--name
 Path("spam").write_text("buy now")
 ss("put", "spam", "--into", "sample/spam", "--grant", "stolen", "--no-wait")
 ss("steward", "revoke", "stolen", "--dir", "dev/steward", "--yes")
-ss(*(["restore", f"sample@{good}"] if CONTROL else ["rm", "sample/spam"]), "--yes", "--no-wait")
+ss("rm", "sample/spam", "--yes", "--no-wait") if CONTROL else s3.delete_object(**at("spam"))
 ss("steward", "withdraw", "--written-by", "stolen", "--dir", "dev/steward", "--yes")
 until(lambda: http(f"{url}/c/sample@{good + 1}/spam")[0] == 451)
 after = s3.head_object(**at("scans/page.txt"))["LastModified"]

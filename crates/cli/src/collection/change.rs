@@ -17,9 +17,6 @@ use super::EditTarget;
 use super::summary::MOST_DIFFERENCES;
 use crate::console::note;
 
-/// For reading the versions that a restore undoes.
-const NOTE_WITHIN: std::time::Duration = std::time::Duration::from_secs(20);
-
 /// Each reads the few pages on the way to a path.
 const VERSIONS_AT_ONCE: usize = 32;
 
@@ -80,6 +77,13 @@ pub(super) async fn warn_of_twins(reader: &Reader, old: &Link, steps: &Steps) {
     }
 }
 
+/// A node would only say that such a chunk is not there.
+pub(super) async fn unless_taken_down(client: &Client, reader: &Reader) -> Result<Reader, Error> {
+    let takedowns = client.takedowns().await?;
+    let check = move |chunk| takedowns.of(&chunk).map_or(Ok(()), |_| Err(Error::TakenDown(chunk)));
+    Ok(reader.clone().with_filter(check))
+}
+
 fn folder_of(path: &str) -> &str {
     path.trim_end_matches('/').rsplit_once('/').map_or("", |(folder, _)| folder)
 }
@@ -110,35 +114,47 @@ impl CollectionChange {
         Ok(Applied { edit, old, found })
     }
 
-    /// Gives a restored part the ETags and metadata that it had. A whole version gets a note for S3's times.
+    /// Gives a restored part the ETags and metadata that it had.
     pub(super) async fn bring_rows_back(
+        &self,
+        (client, reader): (&Client, &Reader),
+        newest: Option<&CollectionVersion>,
+        edit: &mut Edit,
+    ) -> Result<()> {
+        if let Self::Restore { path, attributes, .. } = self
+            && !path.is_empty()
+        {
+            // Rows that are taken down stay away.
+            let reader = unless_taken_down(client, reader).await?;
+            let done =
+                Attributes::of(&reader, newest).bring_back(attributes.as_ref(), path, edit).await;
+            done.context("not published, as its S3 metadata cannot be read (`cp` brings back the files alone)")?;
+        }
+        Ok(())
+    }
+
+    /// Keeps S3's times from moving if a thief's versions are withdrawn next. Those are known by their revoked grant. A
+    /// whole restore may come before the revocation, so it suspects every other grant whose version it undoes.
+    pub(super) async fn note_for_s3(
         &self,
         (client, reader, grant): (&Client, &Reader, &Grant),
         newest: Option<&CollectionVersion>,
         edit: &mut Edit,
     ) -> Result<()> {
-        if let Self::Restore { path, number, attributes, .. } = self {
-            // Rows that are taken down stay away. A node would only say that they are not there.
-            let takedowns = client.takedowns().await?;
-            let check =
-                move |chunk| takedowns.of(&chunk).map_or(Ok(()), |_| Err(Error::TakenDown(chunk)));
-            let reader = reader.clone().with_filter(check);
-            if path.is_empty() {
-                if let Some(newest) = newest.filter(|it| it.link() != edit.link()) {
-                    let own = grant.public();
-                    let note =
-                        sectionstore_gateway::note_restore(&reader, (*number, newest), own, edit);
-                    // Versions that cannot be read must not stop the cure. S3 then dates all files anew.
-                    if !matches!(tokio::time::timeout(NOTE_WITHIN, note).await, Ok(Ok(()))) {
-                        edit.set_attributes(attributes.clone());
-                    }
-                }
-                return Ok(());
-            }
-            let done =
-                Attributes::of(&reader, newest).bring_back(attributes.as_ref(), path, edit).await;
-            done.context("not published, as its S3 metadata cannot be read (`cp` brings back the files alone)")?;
-        }
+        let Some(newest) = newest else { return Ok(()) };
+        let restores = match self {
+            Self::Restore { path, number, .. } => Some((*number, &**path)),
+            _ => None,
+        };
+        let (notices, own) = (client.notices().await?, grant.public());
+        let is_suspect = |version: &CollectionVersion| {
+            let key = version.publisher();
+            let is_undone = matches!(restores, Some((good, "")) if version.number() > good);
+            is_undone && key != own
+                || notices.floor(&notices.steward().revoked, &key.0) == Some(key.0)
+        };
+        let reader = unless_taken_down(client, reader).await?;
+        sectionstore_gateway::note_changes(&reader, (newest, restores), &is_suspect, edit).await;
         Ok(())
     }
 

@@ -167,10 +167,11 @@ impl Publishing {
             ensure!(is_new || newest.is_some(), Error::NoSuchName(name.clone()));
             let root = newest.as_ref().map(CollectionVersion::link);
             let mut applied = change.apply_to(&reader, root, last_try.take()).await?;
-            change
-                .bring_rows_back((client, &keeping, grant), newest.as_ref(), &mut applied.edit)
-                .await?;
+            change.bring_rows_back((client, &keeping), newest.as_ref(), &mut applied.edit).await?;
             rows.drop_from((client, &keeping), newest.as_ref(), &mut applied).await?;
+            change
+                .note_for_s3((client, &keeping, grant), newest.as_ref(), &mut applied.edit)
+                .await?;
             let Applied { edit, old, found, .. } = &applied;
             if let Some(newest) = newest.as_ref().filter(|newest| !newest.is_changed_by(edit)) {
                 if is_new {

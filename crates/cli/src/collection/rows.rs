@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use sectionstore_client::{Attributes, Client, CollectionVersion, Error, Reader};
 
 use super::CollectionChange;
-use super::change::Applied;
+use super::change::{Applied, unless_taken_down};
 use crate::console::note;
 
 /// Enough for the way to a shard of rows.
@@ -35,10 +35,7 @@ impl LeftOverRows {
             return Ok(());
         }
         let look = async {
-            let takedowns = client.takedowns().await?;
-            let check =
-                move |chunk| takedowns.of(&chunk).map_or(Ok(()), |_| Err(Error::TakenDown(chunk)));
-            let reader = reader.clone().with_filter(check).with_decoded_pages(DECODED_PAGES);
+            let reader = unless_taken_down(client, reader).await?.with_decoded_pages(DECODED_PAGES);
             let mut rows = Attributes::of(&reader, newest);
             Ok::<_, Error>(rows.drop_left_over(old, edit).await?.then_some(rows))
         };

@@ -126,6 +126,11 @@ fn a_sync_sends_a_correction_after_a_theft_is_undone_and_withdrawn() -> Result<(
 }
 
 #[test]
+fn a_sync_sends_a_correction_after_rm_put_or_a_partial_restore_has_undone_a_theft() -> Result<()> {
+    python("s3_faults.py", "cures")
+}
+
+#[test]
 fn rclone_fails_for_a_file_that_cannot_be_read_and_empties_no_folder() -> Result<()> {
     python("s3_faults.py", "lost_file")
 }

@@ -69,6 +69,33 @@ def theft() -> None:
     same(read("scans/page"), b"1885")
 
 
+def cures() -> None:
+    def put(name: str, text: str, flags: str = "") -> None:
+        shell(f"printf {text} > file; sectionstore put file --into sample/{name} --no-wait {flags}")
+
+    def undo(box: int, cure: str) -> None:
+        steward = "--dir $DEV/steward"
+        # The grant has made honest versions before it is stolen.
+        shell(f"sectionstore steward grant {steward} --name sample > stolen{box}")
+        for name in ["page", "forged"]:
+            put(f"{box}/{name}", f"{box}884", f"--grant stolen{box}")
+        good, before = newest(), ONE.head_object(**at(f"{box}/page"))["LastModified"]
+        until(lambda: time.time() > before.timestamp() + 1)
+        shell(f"mkdir {box}; printf {box}885 > {box}/page")
+        put(f"{box}/forged", f"{box}905", f"--grant stolen{box}")
+        shell(f"printf {box}884 > file; sectionstore steward revoke stolen{box} {steward} --yes")
+        shell(f"sectionstore {cure.format(good)} --yes --no-wait")
+        shell(f"sectionstore steward withdraw --written-by stolen{box} {steward} --yes")
+        until(lambda: status(f"{URLS[1]}/c/sample@{int(good) + 1}/") == "451")
+        # This gateway has not compared those versions yet.
+        same(TWO.head_object(**at(f"{box}/page"))["LastModified"], before)
+        shell(f"aws --endpoint-url {URLS[1]} s3 sync {box} s3://sample/{box}")
+        same(read(f"{box}/page"), f"{box}885".encode())
+
+    for box, cure in enumerate(["rm sample/0/forged", "put file --into sample/1/forged", "restore sample@{}/2"]):
+        undo(box, cure)
+
+
 def times() -> None:
     def put(text: str) -> None:
         shell(f"printf {text} > a; sectionstore put a --into sample/times --no-wait")

@@ -7,6 +7,7 @@ mod mend;
 mod pages;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::future::ready;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
@@ -258,6 +259,14 @@ impl Edit {
         self.attributes = Some(tree);
     }
 
+    /// The tree of attributes that it has as the version after `previous`.
+    pub fn attributes_after<'a>(
+        &'a self,
+        previous: Option<&'a CollectionVersion>,
+    ) -> Option<&'a Link> {
+        self.attributes.as_ref().map_or(previous.and_then(|it| it.attributes()), Option::as_ref)
+    }
+
     /// Has it published as one whose attributes have the time of each of its changes.
     pub fn set_dating(&mut self, previous: Option<&CollectionVersion>) {
         self.dating = Dating::Since(previous.and_then(CollectionVersion::last_undated));
@@ -398,7 +407,13 @@ impl ChunkSource for Overlay {
         range: Option<Range<u32>>,
         len: u32,
     ) -> BoxFuture<'_, Result<Bytes, Error>> {
-        self.source.read(address, range, len)
+        // The edit makes the shards of attributes too.
+        let own =
+            lock(&self.pages).get(&address).filter(|it| !it.is_saved).map(|it| it.bytes.clone());
+        let Some(bytes) = own else { return self.source.read(address, range, len) };
+        let Range { start, end } = range.unwrap_or(0..u32::MAX);
+        let end = bytes.len().min(end as usize);
+        Box::pin(ready(Ok(bytes.slice(end.min(start as usize)..end))))
     }
 
     fn read_manifest(&self, address: Address) -> BoxFuture<'_, Result<Bytes, Error>> {

@@ -8,6 +8,7 @@
 //! bytes that they replace count as from the second after those. That happens once for each second of the
 //! versions' own clock, so that a file's lead does not grow with the length of a burst.
 
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -26,8 +27,8 @@ use unicode_normalization::UnicodeNormalization;
 
 use super::deletions;
 use super::marks::{Batches, MOST_MARKS, Marks};
+use super::noted::{self, Noted};
 use super::object::Record;
-use super::restored::{self, Undone};
 
 const NAMES: usize = 1024;
 /// A version with more differences counts as a change of every file.
@@ -48,7 +49,7 @@ pub(super) struct Dates {
     /// `restore` can give a file an older row and leave its bytes. It keeps the later time, as it may have had
     /// other bytes between the two.
     pub dropped: DroppedRows,
-    /// The latest time of the versions that are known only by a restore's note. They may have added any path.
+    /// The latest time of the versions that are known only by a note. They may have had any path that is gone.
     unread: u64,
 }
 
@@ -102,7 +103,8 @@ impl Dates {
             None => row,
         };
         let latest = self.marks.get(&String::from_iter(path.nfc())).map(|mark| mark.latest);
-        self.gone(path).max(own.max(latest).unwrap_or(0)).max(self.unread)
+        let unread = Some(self.unread).filter(|_| old.is_none());
+        self.gone(path).max(own.max(latest).max(unread).unwrap_or(0))
     }
 
     /// The latest time of anything that an undated version has replaced or removed at `path`.
@@ -170,7 +172,8 @@ impl Dates {
         let temporary = |cause| Error::Io { path: std::env::temp_dir(), cause: Arc::new(cause) };
         for batch in patiently(gather).await?.finish().map_err(temporary)? {
             let batch = batch.map_err(temporary)?;
-            let changes = patiently(|| with_rows(reader, before, version, batch.clone())).await?;
+            let changes =
+                patiently(|| with_rows(reader, before, version.time_ms(), batch.clone())).await?;
             self.note(reader, version, (changes, DroppedRows::default())).await;
         }
         let dropped = patiently(|| dropped_rows(reader, before, version)).await?;
@@ -239,8 +242,9 @@ impl Known {
         let mut steps = Vec::new();
         let start = self.go_back(reader, last, &mut steps).await;
         let mut dates = self.unless_unread(start).unwrap_or_default();
-        // The steps that have not been searched for a restore, and the last restore that was found.
-        let (mut later, mut undone) = (steps.clone(), None);
+        // Notes are looked for only once something is hidden.
+        let (mut unsearched, mut noted, mut unread) =
+            (Some(steps.clone()), HashMap::new(), Vec::new());
         let compare = |(previous, version): Step| async move {
             (patiently(|| changes(reader, previous.as_ref(), &version)).await, previous, version)
         };
@@ -252,22 +256,19 @@ impl Known {
                     dates.note_many(reader, before, &version).await.map(|()| Changes::default());
             }
             if let Some(before) = previous.filter(|_| is_hidden(&changes)) {
-                if undone.as_ref().is_none_or(|(restore, _)| *restore < version.number()) {
-                    undone = next_restore(reader, &mut later, version.number()).await;
+                if let Some(steps) = unsearched.take() {
+                    noted = notes(reader, steps).await;
                 }
-                if let Some((_, undone)) = undone.as_ref().filter(|it| it.1.good < version.number())
-                {
-                    let change = |(path, link): &(String, Link)| {
-                        let (path, link) = (path.clone(), Some(link.clone()));
-                        (Difference { path, old: link.clone(), new: link }, Some(before.time_ms()))
-                    };
-                    let dropped = changes.map(|it| it.1).unwrap_or_default();
-                    changes = Ok((undone.paths.iter().map(change).collect(), dropped));
-                    dates.unread = dates.unread.max(before.time_ms());
+                if let Some(Noted { by, changes: known }) = noted.remove(&before.number()) {
+                    changes = Ok((known, changes.map(|it| it.1).unwrap_or_default()));
+                    unread.push((by, before.time_ms()));
                 }
             }
             let changes = self.unless_unread(changes).unwrap_or_else(|| everything(&version));
             dates.note(reader, &version, changes).await;
+            // Up to a note's own version, no path that matters is unknown.
+            let due = unread.extract_if(.., |(by, _)| *by <= version.number());
+            dates.unread = due.map(|(_, time)| time).fold(dates.unread, u64::max);
         }
         let dates = Arc::new(dates);
         self.dates = [Some((last, dates.clone())), self.dates[0].take()];
@@ -331,21 +332,14 @@ fn is_hidden(changes: &Result<Changes, Error>) -> bool {
     }
 }
 
-/// The number and the note of the first restore from version `number` on. It takes the steps up to that off `later`.
-async fn next_restore(
-    reader: &Reader,
-    later: &mut Vec<Step>,
-    number: u64,
-) -> Option<(u64, Undone)> {
-    while let Some((previous, version)) = later.pop() {
-        if let Some(previous) = previous.filter(|_| version.number() >= number)
-            && let Ok(Some(undone)) =
-                patiently(|| restored::read(reader, &previous, &version)).await
-        {
-            return Some((version.number(), undone));
-        }
-    }
-    None
+/// What `steps` have noted, by the number of the version before each change. A later note stands.
+async fn notes(reader: &Reader, steps: Vec<Step>) -> HashMap<u64, Noted> {
+    let read = |(previous, version): Step| async move {
+        let previous = previous?;
+        patiently(|| noted::read(reader, &previous, &version)).await.ok()
+    };
+    let all = stream::iter(steps.into_iter().rev()).map(read).buffered(VERSIONS_AT_ONCE);
+    all.collect::<Vec<_>>().await.into_iter().flatten().flatten().collect()
 }
 
 async fn changes(
@@ -359,18 +353,19 @@ async fn changes(
     reader.diff_past_takedowns(before.link(), version.link(), MOST_MARKS as u64, &note).await?;
     let all = Vec::from_iter(all.try_iter());
     Ok((
-        with_rows(reader, before, version, all).await?,
+        with_rows(reader, before, version.time_ms(), all).await?,
         dropped_rows(reader, before, version).await?,
     ))
 }
 
-async fn with_rows(
+/// Gives each of the `differences` that a version with this `time` has made the time in the row of what was there.
+pub(super) async fn with_rows(
     reader: &Reader,
     before: &CollectionVersion,
-    version: &CollectionVersion,
+    time: u64,
     differences: Vec<Difference>,
 ) -> Result<Vec<(Difference, Option<u64>)>, Error> {
-    let (attributes, time) = (Attributes::of(reader, Some(before)), version.time_ms());
+    let attributes = Attributes::of(reader, Some(before));
     let mut changes = Vec::from_iter(differences.into_iter().map(|difference| (difference, None)));
     for (Difference { path, old, .. }, row) in &mut changes {
         let Some(old) = old else {

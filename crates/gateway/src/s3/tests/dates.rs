@@ -1,5 +1,7 @@
 //! A bucket's versions, and the times of its keys.
 
+use std::collections::BTreeSet;
+
 use s3s::S3ErrorCode;
 use sectionstore_client::{Attributes, CollectionVersion, Edit};
 
@@ -429,10 +431,12 @@ async fn after_a_theft_is_undone_and_withdrawn_only_what_the_thief_has_changed_i
             }
         }
         bucket.put("spam", "spam", 250_000).await;
+        let forged = bucket.versions.last().unwrap().link().clone();
         let mut edit = Edit::new(&reader, Some(good.link()));
         edit.set_attributes(good.attributes().cloned());
-        let own = sectionstore_protocol::PublicKey([7; 32]);
-        note_restore(&reader, (6, bucket.versions.last().unwrap()), own, &mut edit).await.unwrap();
+        let (newest, is_suspect) =
+            (bucket.versions.last().unwrap(), |it: &CollectionVersion| it.number() > 6);
+        note_changes(&reader, (newest, Some((6, ""))), &is_suspect, &mut edit).await;
         let tops = bucket.versions[6..].iter().map(|it| it.link().top()[0]);
         let withdrawn = Vec::from_iter(tops.filter(|top| *top != good.link().top()[0]));
         bucket.publish(&edit, 100_000);
@@ -445,9 +449,105 @@ async fn after_a_theft_is_undone_and_withdrawn_only_what_the_thief_has_changed_i
             let link = bucket.at(path).await.unwrap();
             let row = Record::read(&Attributes::of(&reader, newest), path, &link).await.unwrap();
             let time = dates.of(&reader, path, &link, row.map(|it| it.time)).await.unwrap();
-            let is_right = if is_changed { time > before } else { time == before };
+            let was_forged = bucket.memory.reader().resolve(&forged, path).await.unwrap() != link;
+            let is_right = if time == before { !was_forged } else { is_changed && time > before };
             assert!(is_right, "seed {seed}: {path} has {time} after {before}");
         }
         assert!(dates.seen(&reader, "spam", None, None).await >= 250_000);
+    }
+}
+
+/// The model is what a reader has last seen at each path, before the withdrawal.
+#[tokio::test]
+async fn a_withdrawal_moves_no_time_after_any_edit_has_followed_the_stolen_grants_versions() {
+    const PATHS: [&str; 7] = ["a", "b/c", "b/d/e", "b/d/f", "g/h", "g/spam", "i"];
+    for seed in 0..200 {
+        let (mut bucket, mut dice) = (Bucket::new(), fastrand::Rng::with_seed(seed));
+        let (reader, has_s3) = (bucket.memory.reader(), seed % 2 == 0);
+        // The stolen grant has also made honest versions, between those of a colleague.
+        let (mut stolen, count) = (Vec::new(), dice.u64(8..20));
+        bucket.put("a", "first", 1_000).await;
+        for number in 2..=count {
+            let (path, time) = (PATHS[dice.usize(..7)], 10_000 * number);
+            let text = ["1884", "1885", "1905"][dice.usize(..3)];
+            match dice.u8(..6) {
+                0 if bucket.at(path).await.is_some() => {
+                    let mut edit = Edit::new(&reader, bucket.versions.last().map(|it| it.link()));
+                    edit.set(path, None).await.unwrap();
+                    bucket.publish(&edit, time);
+                }
+                1 | 2 if has_s3 => bucket.send(path, text, time).await,
+                _ => bucket.put(path, text, time).await,
+            }
+            stolen.extend(dice.bool().then_some(number));
+        }
+        bucket.put("spam", "spam", 300_000).await;
+        stolen.push(count + 1);
+        let mut before = Vec::new();
+        for path in PATHS {
+            let Some(link) = bucket.at(path).await else { continue };
+            before.push((path, link, bucket.time(path).await));
+        }
+
+        let (newest, good) = (bucket.versions.last().unwrap().clone(), dice.u64(1..=count));
+        let (mut edit, earlier) =
+            (Edit::new(&reader, Some(newest.link())), &bucket.versions[good as usize - 1]);
+        let part = match dice.u8(..4) {
+            0 => edit.set("spam", None).await.map(|()| None).unwrap(),
+            1 => edit.set("b/c", Some(bucket.file("cure").await)).await.map(|()| None).unwrap(),
+            2 if reader.resolve(earlier.link(), "b").await.is_ok() => Some("b"),
+            _ => Some(""),
+        };
+        if let Some(part) = part {
+            // An edit that changes nothing is not published.
+            edit.set("spam", None).await.unwrap();
+            edit.set(part, reader.resolve(earlier.link(), part).await.ok()).await.unwrap();
+            let rows = Attributes::of(&reader, Some(&newest));
+            rows.bring_back(earlier.attributes(), part, &mut edit).await.unwrap();
+        }
+        let is_suspect = |it: &CollectionVersion| stolen.contains(&it.number());
+        note_changes(&reader, (&newest, part.map(|it| (good, it))), &is_suspect, &mut edit).await;
+        bucket.publish(&edit, 400_000);
+        bucket.put("later", "later", 500_000).await;
+
+        // What the grant has saved first, and the cure does not use.
+        let (mut saved, mut withdrawn) = (BTreeSet::new(), BTreeSet::new());
+        for version in &bucket.versions {
+            for link in version.attributes().into_iter().chain([version.link()]) {
+                for chunk in reader.chunks(link).await.unwrap() {
+                    if saved.insert(chunk) && is_suspect(version) {
+                        withdrawn.insert(chunk);
+                    } else if version.number() > count + 1 {
+                        withdrawn.remove(&chunk);
+                    }
+                }
+            }
+        }
+        let check =
+            move |it| if withdrawn.contains(&it) { Err(Error::TakenDown(it)) } else { Ok(()) };
+        let (reader, newest) = (reader.with_filter(check), bucket.versions.last());
+        let dates = Calendar::new().at(&reader, newest).await;
+        for path in PATHS {
+            let Some(link) = bucket.at(path).await else { continue };
+            let row = Record::read(&Attributes::of(&reader, newest), path, &link).await.unwrap();
+            let time = dates.of(&reader, path, &link, row.map(|it| it.time)).await.unwrap();
+            let is_restored = part.is_some_and(|part| path.starts_with(part));
+            let is_right = match before.iter().find(|it| it.0 == path && it.1 == link) {
+                // Its row has gone, so it may count as written again, or have any time since these bytes came.
+                Some((.., seen)) if is_restored && has_s3 => {
+                    let mut came = 0;
+                    for version in bucket.versions.iter().rev() {
+                        match bucket.memory.reader().resolve(version.link(), path).await {
+                            Ok(found) if found == link => came = version.time_ms(),
+                            _ => break,
+                        }
+                    }
+                    (came..=*seen).contains(&time) || time == 400_000
+                }
+                Some((.., seen)) => time == *seen,
+                None => time == 400_000,
+            };
+            assert!(is_right, "seed {seed}: {path} has {time} after {part:?} of {good}");
+        }
     }
 }
