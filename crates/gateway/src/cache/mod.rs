@@ -118,16 +118,27 @@ impl Cache {
         self.tiers.disk.until_scanned().await;
     }
 
+    /// A read of `chunk` that waits for nothing.
+    pub fn whole_from_memory(&self, chunk: Address) -> Option<Bytes> {
+        self.hit(&(chunk, ChunkPart::Whole))
+    }
+
+    fn hit(&self, key: &FetchKey) -> Option<Bytes> {
+        let bytes = self.tiers.take(key)?;
+        self.tiers.metrics.hits.inc();
+        self.note_read(key, &bytes);
+        Some(bytes)
+    }
+
     async fn read_now(&self, key: FetchKey, len: u32) -> Result<Bytes, Error> {
-        let bytes = match self.tiers.take(&key) {
-            Some(bytes) => {
-                self.tiers.metrics.hits.inc();
-                bytes
-            }
-            None => self.fetch_now(&key, len).await?,
-        };
-        self.tiers.disk.note_read(&(key.0, key.1.proved_by(&bytes)), &bytes);
-        Ok(bytes)
+        match self.hit(&key) {
+            Some(bytes) => Ok(bytes),
+            None => self.fetch_now(&key, len).await.inspect(|bytes| self.note_read(&key, bytes)),
+        }
+    }
+
+    fn note_read(&self, (chunk, part): &FetchKey, bytes: &Bytes) {
+        self.tiers.disk.note_read(&(*chunk, part.clone().proved_by(bytes)), bytes);
     }
 
     async fn fetch_now(&self, key: &FetchKey, len: u32) -> Result<Bytes, Error> {

@@ -47,11 +47,21 @@ pub(crate) fn paced(first: Bytes, rest: impl Pieces, lease: Lease) -> impl Paced
             }
         };
         Ok(bytes.map(|bytes| {
-            let (_dropped, dropped) = oneshot::channel();
-            let piece = Bytes::from_owner(BodyPiece { bytes, _lease: lease.clone(), _dropped });
+            let (sender, dropped) = oneshot::channel();
+            let piece = Bytes::from_owner(BodyPiece {
+                bytes,
+                _lease: lease.clone(),
+                _dropped: Some(sender),
+            });
             ((piece, waited), (Last::Given(Instant::now(), dropped), rest, lease))
         }))
     })
+}
+
+/// Gives one piece, for as long as which the `lease` lasts.
+pub(crate) fn only(bytes: Bytes, lease: Lease) -> impl Paced {
+    let piece = Bytes::from_owner(BodyPiece { bytes, _lease: lease, _dropped: None });
+    stream::iter([Ok((piece, Duration::ZERO))])
 }
 
 /// Tells `sender` once `pieces` have given so many `bytes`. The server does not ask for their end.
@@ -94,7 +104,7 @@ enum Last {
 struct BodyPiece {
     bytes: Bytes,
     _lease: Lease,
-    _dropped: oneshot::Sender<()>,
+    _dropped: Option<oneshot::Sender<()>>,
 }
 
 impl AsRef<[u8]> for BodyPiece {

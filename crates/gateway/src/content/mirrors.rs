@@ -16,6 +16,10 @@ pub(super) fn is_wget(request: &HeaderMap) -> bool {
     is_from(request, "Wget/1.")
 }
 
+pub(super) fn is_rclone(request: &HeaderMap) -> bool {
+    is_from(request, "rclone/")
+}
+
 /// rclone's HTTP backend takes a failed `HEAD` for a missing file, and so can empty a mirror. It also tells files
 /// apart only by length and date. So it gets no listing and no `HEAD`. `rclone copyurl` needs neither.
 pub(super) fn refuse_rclone(request: &Parts, link: &Link) -> Result<(), Problem> {
@@ -23,7 +27,7 @@ pub(super) fn refuse_rclone(request: &Parts, link: &Link) -> Result<(), Problem>
     // The backend puts a slash after its whole URL, also after the `?view` of one that was copied from a browser.
     let is_backend = request.method == Method::HEAD
         || request.uri.query().map_or(is_listing, |query| query.ends_with('/'));
-    if is_backend && is_from(&request.headers, "rclone/") { Err(Problem::Rclone) } else { Ok(()) }
+    if is_backend && is_rclone(&request.headers) { Err(Problem::Rclone) } else { Ok(()) }
 }
 
 /// wget 1 decodes a file's name twice, and so saves `x%41` over `xA`. It decodes this header's only once. Other

@@ -16,6 +16,7 @@ mod mirrors;
 mod misses;
 mod plain;
 mod popularity;
+mod ready;
 mod replaced;
 mod zip;
 
@@ -25,7 +26,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::{Path, State};
+use axum::extract::{FromRequestParts, Path, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -53,6 +54,7 @@ use self::media::SNIFF_BYTES;
 use self::misses::Misses;
 pub(crate) use self::plain::stream;
 use self::popularity::Popularity;
+use self::ready::{Basis, ReadyAnswers};
 use self::replaced::Replacements;
 use crate::conditions::{Validators, Verdict, unbound_range};
 use crate::deny::{Admitted, unless_withdrawn};
@@ -97,6 +99,7 @@ struct Content {
     sizes: Sizes,
     misses: Arc<Misses>,
     popularity: Popularity,
+    ready: ReadyAnswers,
     replacements: Replacements,
 }
 
@@ -106,8 +109,18 @@ pub(crate) fn router(shared: &Shared, collection: Option<Root>) -> Router {
     if shared.read_ahead.is_some() {
         reader = reader.with_decoded_pages(DECODED_PAGES);
     }
+    let again_or_anew = get(async |content: State<Arc<Content>>, mut request: Parts| {
+        if let Some(answer) = content.answer_again(&request) {
+            return answer;
+        }
+        match Path::from_request_parts(&mut request, &()).await {
+            // On the heap, or each ready answer would copy that state around.
+            Ok(path) => Box::pin(respond(content, path, request)).await.into_response(),
+            Err(malformed) => malformed.into_response(),
+        }
+    });
     let mut router =
-        Router::new().route("/a/{*path}", get(respond)).route("/c/{*path}", get(respond));
+        Router::new().route("/a/{*path}", again_or_anew.clone()).route("/c/{*path}", again_or_anew);
     if let Some(top) = collection.as_ref().map(Root::to_string) {
         router = router.route("/", get(|content, request| respond(content, Path(top), request)));
     }
@@ -119,6 +132,7 @@ pub(crate) fn router(shared: &Shared, collection: Option<Root>) -> Router {
         sizes: Sizes::new(),
         misses: Arc::new(Misses::new()),
         popularity: Popularity::new(),
+        ready: ReadyAnswers::new(),
         replacements: Replacements::new(),
     }))
 }
@@ -192,8 +206,7 @@ impl Content {
         let path = Vec::from_iter(asked.path.split('/').filter(|name| *name != ".")).join("/");
         let asked = Reference { path, ..asked };
         // A later part may be meant to continue a correction that only another gateway has heard of.
-        let is_later_part = unbound_part(request).is_some_and(|it| !OPENING_RANGES.contains(&it));
-        let start = match is_later_part {
+        let start = match is_later_part(request) {
             true => Box::pin(names.start_without_lag(&asked)).await?,
             false => names.start(&asked).await?,
         };
@@ -214,6 +227,7 @@ impl Content {
         };
         let newest = version.as_ref().filter(|_| matches!(asked.root, Root::Name(_, None)));
         let lease = if place.path.is_empty() { None } else { Some(budget.lease(0).await?) };
+        let edition = deny.edition();
         let admitted = match deny.admit(version.as_ref(), &place, &self.reader).await {
             Err(missing @ Problem::Client(Error::NoSuchPath(_)))
                 if html::is_wanted(&request.headers) =>
@@ -235,11 +249,28 @@ impl Content {
         }
         let numbered = newest.map(|version| Reference::new(version.root(), &asked.path));
         let record = self.record(request, admitted, &place, (whole_path, numbered.clone()), began);
-        let (Some(newest), Some(numbered), Link::File(found)) = (newest, &numbered, &link) else {
-            return record.await;
+        let Link::File(file) = link else { return record.await };
+        let response = match newest.zip(numbered) {
+            Some(newest) => {
+                Box::pin(self.of_newest(request, newest, (&place.path, &file), record)).await?
+            }
+            None => record.await?,
         };
-        let file = (&*place.path, &link);
-        if is_later_part {
+        let version = version.as_ref().map(CollectionVersion::address);
+        self.keep_ready(request, Basis { edition, asked, version, place, file }, &response);
+        Ok(response)
+    }
+
+    /// Gives `record`, but no part of it that could be joined to a part of another version.
+    async fn of_newest(
+        &self,
+        request: &Parts,
+        (newest, numbered): (&CollectionVersion, Reference),
+        (path, found): (&str, &FileLink),
+        record: impl Future<Output = Result<Response, Problem>>,
+    ) -> Result<Response, Problem> {
+        let file = (path, &Link::File(found.clone()));
+        if is_later_part(request) {
             return match self.is_replaced(newest, file).await? {
                 true => Err(Problem::Replaced(url(&numbered.url()))),
                 false => record.await,
@@ -248,7 +279,7 @@ impl Content {
         let gives_parts = timeout(HISTORY_WITHIN, self.is_replaced(newest, file));
         let gives_parts = gives_parts.map(|it| matches!(it, Ok(Ok(false)))).shared();
         if unbound_part(request).is_some() && !gives_parts.clone().await {
-            return Ok(redirect(numbered, request, "a file's parts must come from one version"));
+            return Ok(redirect(&numbered, request, "a file's parts must come from one version"));
         }
         let mut record = pin!(record);
         let mut response = tokio::select! {
@@ -352,13 +383,7 @@ impl Content {
         let opened = self.open(admitted, (source(request), began), file, path, fetched).await;
         let (mime, first, rest) = opened.inspect_err(&note)?;
         let pieces = body::paced(first, rest, lease).inspect_err(note);
-        let pieces = self.timed(pieces, end - start, began);
-        let delivered = self.shared.read_ahead.as_ref().filter(|_| !head).and_then(|read_ahead| {
-            let (place, file, source) = (place.clone(), file.clone(), source(request));
-            let read = FileRead { place, file, range: start..end, source, asked: began };
-            read_ahead.follow(read, text(&request.headers, header::USER_AGENT).unwrap_or_default())
-        });
-        let pieces = body::tell_at_the_end(pieces, end - start, delivered);
+        let body = self.deliver(pieces, (place, file), start..end, request, began);
 
         let status = if part.is_some() { StatusCode::PARTIAL_CONTENT } else { StatusCode::OK };
         let content_range = |_| format!("bytes {start}-{}/{}", end - 1, file.bytes());
@@ -370,9 +395,29 @@ impl Content {
             media::sandbox(mime.as_deref()).map(|it| [(header::CONTENT_SECURITY_POLICY, it)]),
             mirrors::name_for_wget(path, &request.headers),
         );
-        let mut response = Response::new(self.body(pieces));
+        let mut response = Response::new(body);
         response.headers_mut().reserve(MOST_HEADERS);
         Ok((status, headers, response).into_response())
+    }
+
+    /// The `pieces` of a file's `range`, which are timed, and after which the next file may be read ahead.
+    fn deliver(
+        &self,
+        pieces: impl Paced,
+        (place, file): (&Location, &FileLink),
+        range: Range<u64>,
+        request: &Parts,
+        began: Instant,
+    ) -> Body {
+        let (bytes, is_head) = (range.end - range.start, request.method == Method::HEAD);
+        let delivered =
+            self.shared.read_ahead.as_ref().filter(|_| !is_head).and_then(|read_ahead| {
+                let (place, file, source) = (place.clone(), file.clone(), source(request));
+                let read = FileRead { place, file, range, source, asked: began };
+                read_ahead
+                    .follow(read, text(&request.headers, header::USER_AGENT).unwrap_or_default())
+            });
+        self.body(body::tell_at_the_end(self.timed(pieces, bytes, began), bytes, delivered))
     }
 
     /// Starts on `range`, and finds the file's type at the same time. Gives the first piece too.
@@ -496,6 +541,10 @@ fn source(request: &Parts) -> io::Source {
 
 fn unbound_part(request: &Parts) -> Option<&str> {
     unbound_range(&request.headers).filter(|_| request.method == Method::GET)
+}
+
+fn is_later_part(request: &Parts) -> bool {
+    unbound_part(request).is_some_and(|it| !OPENING_RANGES.contains(&it))
 }
 
 fn text(headers: &HeaderMap, name: HeaderName) -> Option<&str> {

@@ -221,6 +221,12 @@ impl DenyList {
         listed.links.is_empty() && listed.chunks.is_empty() && takedowns.is_empty()
     }
 
+    /// The [edition](Self::edition), if records [can be served](Self::can_serve).
+    pub(crate) fn current_edition(&self) -> Option<u64> {
+        let denied = self.denied();
+        denied.heard.is_current().then_some(denied.edition)
+    }
+
     /// Whether the takedowns are known to be current. If not, no record is served.
     pub(crate) fn can_serve(&self) -> bool {
         self.denied().heard.is_current()

@@ -14,7 +14,11 @@ impl Site {
         }
     }
 
-    async fn try_to_deny(&self, records: &[impl AsRef<str>], spares: bool) -> Vec<Finding> {
+    pub(super) async fn try_to_deny(
+        &self,
+        records: &[impl AsRef<str>],
+        spares: bool,
+    ) -> Vec<Finding> {
         let newest = self.decided.lock().unwrap().1.clone();
         let resolver = Resolver::new(&self.memory.reader(), self.shared.deny.takedowns());
         let (mut findings, mut list) = (Vec::new(), Denials::default());

@@ -12,6 +12,7 @@ mod names;
 mod pages;
 mod panics;
 mod read_ahead;
+mod ready;
 mod resuming;
 mod search;
 mod slow;
@@ -128,10 +129,7 @@ impl Site {
     }
 
     async fn ask(&self, line: &str, headers: &[(&str, &str)], body: &[u8]) -> Response {
-        let (method, uri) = line.split_once(' ').unwrap();
-        let request = Request::builder().method(method).uri(uri);
-        let request = headers.iter().fold(request, |r, (name, value)| r.header(*name, *value));
-        self.router.clone().oneshot(request.body(Body::from(body.to_vec())).unwrap()).await.unwrap()
+        ask(self.router.clone(), line, headers, body).await
     }
 
     async fn get(&self, path: &str, headers: &[(&str, &str)]) -> Response {
@@ -147,6 +145,13 @@ impl Site {
         socket.write_all(request).await.unwrap();
         socket
     }
+}
+
+async fn ask(router: Router, line: &str, headers: &[(&str, &str)], body: &[u8]) -> Response {
+    let (method, uri) = line.split_once(' ').unwrap();
+    let request = Request::builder().method(method).uri(uri);
+    let request = headers.iter().fold(request, |r, (name, value)| r.header(*name, *value));
+    router.oneshot(request.body(Body::from(body.to_vec())).unwrap()).await.unwrap()
 }
 
 /// All that comes until the gateway closes the connection.

@@ -4,7 +4,7 @@ use sectionstore_client::FolderEntry;
 
 use super::*;
 
-async fn folder(site: &Site, files: &[(&str, &str)]) -> Link {
+pub(super) async fn folder(site: &Site, files: &[(&str, &str)]) -> Link {
     let mut entries = Vec::new();
     for (name, text) in files {
         let link = site.memory.publisher().put_stream(text.as_bytes()).await.unwrap();
