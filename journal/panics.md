@@ -32,7 +32,7 @@ We had guessed that it costs nothing while nothing panics. These are cached file
 | the same with `panic = "abort"` | 27,400 | 27,400 | 27,400 |
 
 So unwinding is all of the loss, and the new rules for ranges, denials and deadlines cost nothing there. We keep it, as a request must not end a gateway.
-Not tried: link-time optimisation, with which the compiler can see that more calls never unwind.
+Link-time optimisation has since [gained about as much](cached-reads.md).
 
 Among 600 mixed homes (`faults,rate=48,seconds=73`, then `small,cores=2,seconds=8`), three runs of each in turn gave these. No read failed, and no run was void.
 

@@ -21,7 +21,7 @@ use super::{Content, mirrors};
 use crate::names::Start;
 use crate::place::Location;
 
-/// With their paths, these take 20 MiB at most.
+/// With their paths, these take about 25 MiB at most.
 const KEPT: usize = 8192;
 const MOST_PATH_BYTES: usize = 400;
 
