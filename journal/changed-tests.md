@@ -975,8 +975,8 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | The gateway's tests of rclone's dots, lengths, types and dates, its line in `a_folder_of_100_000_files…`, and `a_mirror_under_another_user_agent…` | rclone's HTTP backend is refused, which a test asserts. The system tests of mirrors and the scenario `mirrored` run rclone through S3 with read-only keys, and compare the same trees. | As strict, but for `a_mirror_under_another_user_agent…`, whose limit stays. It is back. |
 | `known-bugs/s3/valid-calls-are-refused.py` | Its disposition is now a passing case of `odd_headers`. The long key is a stated limit, whose error `standards` asserts. | As strict. |
 | `known-bugs/s3/time-goes-forward.py` | Its case is now its control, and passes as `theft` in `s3_faults.py`. It is still expected to fail with `rm` in place of `restore`. | Stricter: the control now includes the withdrawal. |
-| `known-bugs/s3/time-goes-forward.py`, again, and `after_a_theft_is_undone_and_withdrawn_only_what…` | The script's case with `rm` is now its control, and passes as `cures`. It is still expected to fail with a deletion through S3. In the test, a file whose right bytes the thief has put back himself may keep the time of that, where it had to get a later one. It is the time that readers have seen with those bytes. | not yet |
-| `a_date_that_jumps_to_before_1970_during_a_handshake_with_a_relay_aborts_nothing` (expected failure) | It passes. It looks for the words of an abort, and no longer for any "panicked", which iroh logs of its task. The node must now also come back to its relay. | not yet |
+| `known-bugs/s3/time-goes-forward.py`, again, and `after_a_theft_is_undone_and_withdrawn_only_what…` | The script's case with `rm` is now its control, and passes as `cures`. It is still expected to fail with a deletion through S3. In the test, a file whose right bytes the thief has put back himself may keep the time of that, where it had to get a later one. It is the time that readers have seen with those bytes. | As strict. An untouched file must still keep its time, a forged one must get a later one, and none may go back. The new test with 200 histories holds the exact times. The script's control has more in it. |
+| `a_date_that_jumps_to_before_1970_during_a_handshake_with_a_relay_aborts_nothing` (expected failure) | It passes. It looks for the words of an abort, and no longer for any "panicked", which iroh logs of its task. The node must now also come back to its relay. | Stricter. The hook prints "panicked at" before every abort, and a node that has aborted cannot come back. |
 | `upgrade` in `s3_calls.py` | Deleted with the refusal that it tested, which only kept a name open to running programs of 0.3.0. | Only a removed refusal's test went. |
 | `a_signed_file_is_void_once_another_copy_has_signed_with_the_key_and_a_ticket` (expected failure), `no_command_hands_over_a_signed_file_that_a_later_notice_has_overtaken` | The first is now `…_with_the_key_at_hand_or_offline`, and passes: the command refuses, and with `--overrule` outranks the file. The second deletes the key's note where it gave `--overrule`, as that option would now void the file that it needs. | as strict |
 | `ticket-lacks-new-contacts-after-require-protocol.py` | Deleted, as no fix is possible. `a_ticket_that_lacks_the_new_notice_is_not_said_to_spread_it` holds that the command says so. | laxer, and mended: `the_ticket_gets_new_contacts_although_an_offline_notice_was_carried_away` is expected to fail |

@@ -1,6 +1,6 @@
 # A withdrawn version moves files' times forward
 
-**Narrowed in 0.6.0:** a theft that any command undoes keeps the times. It stays for other withdrawals of a version, and past the note's limits: see [what stays](#what-stays). An independent test of S3 found it in 0.4.0.
+**Narrowed in 0.6.0:** a theft that one command undoes keeps the times. It stays for other withdrawals of a version, and past the note's limits: see [what stays](#what-stays). An independent test of S3 found it in 0.4.0.
 
 **How it showed.** After `restore` and `withdraw --written-by`, an untouched file had the time of the `restore`. `aws s3 sync` passed over a correction that had been made before.
 
@@ -40,7 +40,7 @@ A seeded test has 200 histories of two grants, through `put` and S3, and four ki
 
 - A version that is withdrawn although its grant is not revoked, such as the staff's own mistake.
 - A theft that is undone through S3, or by `rm` or `put` before the revocation or after a colleague's version.
-- An edit between the note and the withdrawal, if it changes a folder that the stolen grant has saved.
+- An edit between the note and the withdrawal, if it changes a folder that the stolen grant has saved. So a cure in two commands can fail: an independent test ran `rm` of the thief's file and then `put` over his forgery, and `aws s3 sync` skipped a correction.
 - Comparisons past the note's limits.
 
 No note by editors can close those. Which pages will be withdrawn is not known when an edit is made, so every edit would have to note every earlier one.

@@ -143,7 +143,7 @@ async fn respond(
     request: Parts,
 ) -> Result<Response, Problem> {
     let Shared { budget, metrics, .. } = &content.shared;
-    let asked = (&path, request.uri.query(), request.headers.get(header::RANGE), &request.method);
+    let asked = identity(&request);
     let is_popular = content.popularity.note_asked(asked);
     let answer = content.fairness.wait(
         source(&request),
@@ -537,6 +537,11 @@ fn refuse_resuming(request: &HeaderMap) -> Result<(), Problem> {
 
 fn source(request: &Parts) -> io::Source {
     request.extensions.get().copied().unwrap_or(io::Source::of(None))
+}
+
+/// What makes two requests the same for [`Popularity`].
+fn identity(request: &Parts) -> impl std::hash::Hash + Copy {
+    (request.uri.path(), request.uri.query(), request.headers.get(header::RANGE), &request.method)
 }
 
 fn unbound_part(request: &Parts) -> Option<&str> {

@@ -17,7 +17,7 @@ use sectionstore_protocol::Address;
 use tokio::time::Instant;
 
 use super::body::{self, PIECE_BYTES};
-use super::{Content, mirrors};
+use super::{Content, identity, mirrors};
 use crate::names::Start;
 use crate::place::Location;
 
@@ -96,6 +96,9 @@ impl Content {
         }
         let lease = shared.budget.lease(0).now_or_never()?.ok()?;
         let bytes = shared.cache.whole_from_memory(ready.chunk)?;
+        // Or the busiest files would be shed like any other, once they are corrected or evicted.
+        self.popularity.note_asked(identity(request));
+        self.popularity.note_served(identity(request));
         let pieces = body::only(bytes, lease);
         let mut answer = Response::new(self.deliver(
             pieces,

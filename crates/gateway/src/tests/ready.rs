@@ -77,3 +77,35 @@ async fn a_small_file_is_answered_again_without_following_its_path() {
         assert_eq!(site.shared.metrics.hits.get(), hits + 1, "{path}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_small_file_that_is_popular_by_its_kept_answers_is_not_shed_once_it_is_corrected() {
+    // There are turns for 4,096 fetches a second, and 6,000 come.
+    let site = Arc::new(Site::new(64, 1024).await);
+    let correction = folder(&site, &[("a.txt", "two")]).await;
+    let (popular, mut paths) = ("/c/box/a.txt".to_owned(), Vec::new());
+    for number in 0..125 * 240_u32 {
+        paths.push(site.save(&number.to_le_bytes()).await);
+    }
+    site.publish("box", &folder(&site, &[("a.txt", "one")]).await);
+    let ask = |path: String| {
+        let site = site.clone();
+        tokio::spawn(async move { site.get(&path, &[]).await.status() == 200 })
+    };
+    assert!(ask(popular.clone()).await.unwrap());
+    site.memory.state().delay = Duration::from_millis(250);
+    let (mut flood, mut reads) = (Vec::new(), Vec::new());
+    for (number, wave) in paths.chunks(240).enumerate() {
+        flood.extend(wave.iter().cloned().map(ask));
+        if number == 100 {
+            site.publish("box", &correction);
+        }
+        reads.push(ask(popular.clone()));
+        sleep(Duration::from_millis(40)).await;
+    }
+    let refused = async |reads: Vec<tokio::task::JoinHandle<bool>>| {
+        join_all(reads).await.into_iter().filter(|read| !matches!(read, Ok(true))).count()
+    };
+    assert!(refused(flood).await > 3000, "that was no overload");
+    assert_eq!(refused(reads).await, 0);
+}
