@@ -31,6 +31,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [checks/0.6.0-purge.md](checks/0.6.0-purge.md) | An independent test of purges, their copies and their undo. |
 | [checks/0.6.0-desk.md](checks/0.6.0-desk.md) | An independent test of the desk, `rescue`, the library's bookmarks and nodes that move. |
 | [checks/0.6.0-keys.md](checks/0.6.0-keys.md) | An independent test of the steward's keys, revocations and re-foundings. |
+| [checks/0.6.0-seals.md](checks/0.6.0-seals.md) | An independent test of sealed notices, under kills, rivals and a thief, and beside 0.5.0. |
 | [checks/0.6.0-keys-faults.md](checks/0.6.0-keys-faults.md) | An independent test of the steward's commands under kills and full disks, of a large re-founding, and of the upgrade's steps. |
 | [last-check-0.5.0.md](last-check-0.5.0.md) | The last check of 0.5.0: scenarios, storms, the upgrade and the fixes' cost. |
 | [scripts-on-0.5.0.md](scripts-on-0.5.0.md) | The verdict of each script of 0.4.0's bugs. |
@@ -59,7 +60,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [ready.md](ready.md) | A new set of elders is seated once a quorum of it is ready. |
 | [admission.md](admission.md) | Invites, the founder's key, stamps and tickets. |
 | [notice.md](notice.md) | Three keys, revocation, and tickets that last. |
-| [signing-on-the-head.md](signing-on-the-head.md) | A model of how notices are numbered, two small mends, and the rule that is not built. |
+| [signing-on-the-head.md](signing-on-the-head.md) | Two seals on what a quorum has adopted, so that no other copy of the folder undoes a command. |
 | [keys-stay-put.md](keys-stay-put.md) | New keys are made where they are used, and named at the signer. |
 | [ask-the-steward.md](ask-the-steward.md) | Which undone withdrawals go down again, and which grants a rebuild keeps. |
 | [merges.md](merges.md) | Merging without rollback. |

@@ -129,8 +129,8 @@ async fn withdraw(
     withdrawals.sign(&mut steward, list)?;
     steward.notices.add_pieces(&pieces);
     let (signed, record) = (steward.notices.brief(), || withdrawals.save(&args.common.folder.dir));
-    let check = store_and_deliver(client, steward, Notices::clone, record).await?;
-    check.run(client, args.common.patience).await?;
+    let delivered = store_and_deliver(client, steward, Notices::clone, record).await?;
+    delivered.finish(client, None, args.common.patience).await?;
     await_all_sections(args, client, &signed).await
 }
 
@@ -146,7 +146,8 @@ async fn unlist(
     ensure_newest(&steward, withdrawals, &client.notices().await?, NOTHING)?;
     follow_root(client, &mut steward).await?;
     let purged = purged_so_far(&steward.notices, &Withdrawals::default())?;
-    if purged.is_disjoint(back) {
+    // An earlier run may have ended before its seals.
+    if purged.is_disjoint(back) && root.key().is_none() {
         return Ok(());
     }
     root.trust(&steward.notices);
@@ -155,9 +156,9 @@ async fn unlist(
     root.sign(Draft { pieces, ..draft }, &mut steward.notices)?;
     steward.undoes_purge = true;
     let signed = steward.notices.brief();
-    let check = store_and_deliver(client, steward, Notices::clone, || Ok(())).await?;
+    let delivered = store_and_deliver(client, steward, Notices::clone, || Ok(())).await?;
     root.note(&signed, true);
-    check.run(client, args.common.patience).await?;
+    delivered.finish(client, Some(&root), args.common.patience).await?;
     await_all_sections(args, client, &signed).await
 }
 

@@ -42,7 +42,7 @@ fn a_backup_that_overrules_purges_only_once_it_has_the_later_withdrawals() -> Re
     archive.steward(&format!("withdraw --again --spare {deed}"))?;
     shell.refuses("steward purge 1 --yes --dir backup", "not signed in this folder");
 
-    // This gives its notice the highest number.
+    shell.outnumber("offline")?;
     shell.script(
         "unset SECTIONSTORE_TICKET
          for name in one two three; do sectionstore steward revoke $name.grant --yes --dir offline; done",
@@ -81,6 +81,9 @@ fn a_backup_that_lifts_a_later_notice_still_spares_what_that_has_spared() -> Res
     ] {
         let (archive, deed) = with_a_record_that_only_its_link_shows()?;
         archive.steward(&format!("withdraw --again --spare {deed}"))?;
+        if lift.contains("announce") {
+            archive.shell.outnumber("backup")?;
+        }
         archive.shell.script(lift)?;
         archive.backup_spares(&deed)?;
     }
