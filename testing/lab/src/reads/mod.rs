@@ -3,6 +3,7 @@
 //! Rows share a network, as setting one up takes longer than most rows. Each network is played by a
 //! copy of this command in namespaces of its own, so that nothing of it outlasts its rows.
 
+mod allowances;
 mod blackout;
 mod cores;
 mod first;
@@ -37,7 +38,7 @@ const FOLDER: &str = "SECTIONSTORE_LAB_FOLDER";
 pub struct Reads {
     /// Each as KIND[,OPTION[=VALUE]]..., such as faults,rate=48,seconds=220,skew=0.9. The kinds are calm, ranges,
     /// faults, storm, publish, new, restarted, idle, first, capacity, people, small, crawler, crowd and blackout.
-    /// The options are rate, seconds, skew, warm, cores, times and routers; way and pace for publish; pause for idle and first;
+    /// The options are rate, seconds, skew, warm, cores, hour, times and routers; way and pace for publish; pause for idle and first;
     /// gateways for first; crawl, addresses, small and die for people; and dark, over and after for blackout
     #[arg(default_values = ALL)]
     rows: Vec<Row>,

@@ -84,6 +84,9 @@ pub struct Row {
     pub times: u32,
     #[arg(long)]
     pub routers: bool,
+    /// The megabytes that each node's allowance has for all readers in this hour.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    hour: Option<u32>,
     /// A gateway closes a connection five minutes after its last read.
     #[arg(long, default_value_t = 330)]
     pause: u64,
@@ -120,7 +123,7 @@ impl Row {
 
     /// Whether it leaves the network unfit for another row.
     pub fn is_a_networks_last(&self) -> bool {
-        self.kind == Kind::Blackout || self.crawl.die > 0
+        self.kind == Kind::Blackout || self.crawl.die > 0 || self.hour.is_some()
     }
 
     /// Adds the row's reads to `tally`, each time through a gateway of their own.
@@ -154,6 +157,9 @@ impl Row {
             }
             if is_cached {
                 self.cached(stage, &gateway, tally)?;
+            } else if let Some(hour) = self.hour {
+                let row = |tally: &mut Tally| self.uncached(stage, &gateway, tally, seed);
+                super::allowances::play(stage.network()?, (hour, self.length()), tally, row)?;
             } else {
                 self.uncached(stage, &gateway, tally, seed)?;
             }
