@@ -75,3 +75,29 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "The tightest section is 85% full. At 100% it refuses publishers."}
+
+  - name: the month's traffic and the reserve are reported before they are gone, and so is a gateway without a grant
+    interval: 1m
+    input_series:
+      - {series: 'sectionstore_traffic_left_percent{instance="a"}', values: 30x59 29x90}
+      - {series: 'sectionstore_traffic_left_percent{instance="b"}', values: 29x150}
+      - {series: 'sectionstore_reserve_left_percent{instance="a"}', values: 50x59 40x90}
+    alert_rule_test:
+      - {eval_time: 59m, alertname: SectionstoreTrafficLow}
+      - {eval_time: 59m, alertname: SectionstoreReserveLow}
+      - eval_time: 2h
+        alertname: SectionstoreTrafficLow
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: A typical node has 29% of its month's traffic left. At 25%, bulk reads and uploads stop.
+      - eval_time: 2h
+        alertname: SectionstoreReserveLow
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: 40% of the reserve for people is left. A crawler may be passing for people.}
+      - eval_time: 2h
+        alertname: SectionstoreNoReserve
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: b}
+            exp_annotations: {summary: "b shows no live grant, so its people cannot draw on the reserve."}

@@ -35,6 +35,28 @@ groups:
         annotations:
           summary: "The tightest section is {{ $value }}% full. At 100% it refuses publishers."
 
+      # With a quarter left, the nodes serve only people, from the reserve.
+      - alert: SectionstoreTrafficLow
+        expr: max(sectionstore_traffic_left_percent) < 30
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "A typical node has {{ $value }}% of its month's traffic left. At 25%, bulk reads and uploads stop."
+
+      - alert: SectionstoreReserveLow
+        expr: max(sectionstore_reserve_left_percent) < 50
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }}% of the reserve for people is left. A crawler may be passing for people."
+
+      - alert: SectionstoreNoReserve
+        expr: sectionstore_traffic_left_percent unless sectionstore_reserve_left_percent
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} shows no live grant, so its people cannot draw on the reserve."
+
       - alert: SectionstoreSectionsUnreached
         expr: min(sectionstore_sections{condition="unknown"}) > 0
         for: 30m

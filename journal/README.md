@@ -113,6 +113,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [sources.md](sources.md) | Which sources a read asks for how much, when homes are unequal. |
 | [progress.md](progress.md) | Watching replies arrive; an emulator that was late; and six ideas for speed that lost. |
 | [allowance.md](allowance.md) | A limit on the month's traffic with which no one stranger can hide a record, and the volunteer's page. |
+| [reserve.md](reserve.md) | Letting people borrow from an allowance's later hours when crawlers have taken this one. |
 | [uplinks.md](uplinks.md) | Making repair yield to readers on a link of unknown speed. |
 | [guest.md](guest.md) | Disks that are unplugged or slow, and what an idle node costs. |
 | [storms.md](storms.md) | Where reads wait while repair is at its busiest. |

@@ -10,7 +10,7 @@ A plain cap would be worse than none: one stranger could use it up at a record's
 
 ## What we chose
 
-[`allowance.rs`](../crates/protocol/src/allowance.rs) has the rule. It needs no new message, refusal or state in the history.
+[`allowance`](../crates/protocol/src/allowance/mod.rs) has the rule, and [reserve.md](reserve.md) what 0.6.0 has added for people. It needs no new message, refusal or state in the history.
 
 | need | what does it |
 |---|---|

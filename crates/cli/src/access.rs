@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use sectionstore_client::register::Notes;
-use sectionstore_client::{Client, Error, Grant, Ticket};
+use sectionstore_client::{Awaited, Client, Error, Grant, Ticket};
 use sectionstore_protocol::{Network, Notices, Prefix, SecretKey};
 use serde::Serialize;
 
@@ -139,13 +139,18 @@ impl Access {
 
 /// A clone that waits up to `limit` for a section, and says so if that is long.
 pub fn patient(client: &Client, limit: Duration) -> Client {
-    client.with_patience(limit, move |section| {
-        let wait = indicatif::HumanDuration(limit);
-        if limit > SHORT_PATIENCE {
-            console::above_progress(|| {
-                note(format_args!("section /{section} does not answer: waiting up to {wait}"))
-            });
-        }
+    client.with_patience(limit, move |awaited| {
+        let line = match awaited {
+            Awaited::Section(_) if limit <= SHORT_PATIENCE => return,
+            Awaited::Section(section) => {
+                format!(
+                    "section /{section} does not answer: waiting up to {}",
+                    indicatif::HumanDuration(limit)
+                )
+            }
+            Awaited::Allowances(wait) => format!("{}. Waiting", Error::Allowance { wait }),
+        };
+        console::above_progress(|| note(line));
     })
 }
 

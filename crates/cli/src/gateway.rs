@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use sectionstore_client::{Client, Error, Root};
+use sectionstore_client::{Client, Error, Root, ensure_writes};
 use sectionstore_gateway::{Config, S3Settings, TrustedProxy, Uploads};
 use sectionstore_protocol::{Grant, Network};
 
@@ -51,7 +51,8 @@ pub struct Args {
     /// file. Needs --grant
     #[arg(long, env = "SECTIONSTORE_TOKEN", hide_env_values = true, requires = "grant")]
     token: Option<String>,
-    /// The grant to save uploads with, or a file that holds it
+    /// A grant, or a file that holds it. With one, people go on reading when the hour's part of the volunteers'
+    /// traffic is gone. Uploads are saved with it too, unless it is from `steward grant --read-only`
     #[arg(long, env = "SECTIONSTORE_GRANT", hide_env_values = true)]
     grant: Option<String>,
     #[command(flatten)]
@@ -101,6 +102,7 @@ impl Args {
             title: self.title.clone(),
             trusted_proxies: self.trusted_proxy.clone(),
         };
+        let grant = self.grant()?;
         allow_many_connections();
         if let Some(warning) = sectionstore_net::small_buffer_warning() {
             tracing::warn!("{warning}");
@@ -116,12 +118,19 @@ impl Args {
             note("Stopping: transfers under way get 75 s to end. Another Ctrl-C cuts them off.");
         };
         let serve = async |client: &Client| {
+            grant.iter().try_for_each(|grant| client.show_grant(grant.clone()))?;
             console.word("url", &url)?;
             note(format_args!("Serving files at {url}/a/LINK and {url}/c/NAME. Ctrl-C stops it."));
             if config.s3.is_some() {
                 note("It speaks S3 at the same address, with buckets by path.");
             } else if config.uploads.is_none() {
                 note("It takes no uploads. For those, give it --grant and --token.");
+            }
+            if grant.is_none() {
+                note(
+                    "Without --grant, its people cannot draw on the reserve of the volunteers' traffic. \
+                     `steward grant --read-only` makes one.",
+                );
             }
             Ok(sectionstore_gateway::serve(listener, client.clone(), config, stop).await?)
         };
@@ -145,13 +154,23 @@ impl Args {
         self.access.run(async |client| Ok(notes.send(client, grant, limit).await?)).await
     }
 
+    /// It is checked before anything is logged, or any script is told that the gateway is up.
+    fn grant(&self) -> Result<Option<Grant>> {
+        let Some(grant) = &self.grant else { return Ok(None) };
+        let grant: Grant = words::parse("grant", grant)?;
+        ensure!(
+            grant.is_genuine(&Network::new(self.access.ticket()?.genesis)?),
+            Error::ForeignGrant
+        );
+        Ok(Some(grant))
+    }
+
     fn uploads(&self) -> Result<Option<Uploads>> {
         let (Some(token), Some(grant)) = (&self.token, &self.grant) else { return Ok(None) };
         let token = words::token(token)?;
         let grant: Grant = words::parse("grant", grant)?;
-        // Before anything is logged, or any script is told that the gateway is up.
         let network = Network::new(self.access.ticket()?.genesis)?;
-        ensure!(grant.verify(&network), Error::ForeignGrant);
+        ensure_writes(&network, &grant)?;
         let notes = self.access.notes(&network).of(&grant);
         Ok(Some(Uploads { token, grant, notes }))
     }

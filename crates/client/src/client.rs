@@ -240,10 +240,7 @@ impl Client {
     /// Each link that it gives has a bookmark, so takedowns of other records spare it. Use [`Publisher::draft`] for
     /// what is to go into a version.
     pub fn record_publisher(&self, grant: Grant) -> Result<Publisher, Error> {
-        if !grant.verify(&self.network) {
-            let writes_nothing = grant.is_for_reading(&self.network);
-            return Err(if writes_nothing { Error::ReadingGrant } else { Error::ForeignGrant });
-        }
+        ensure_writes(&self.network, &grant)?;
         self.publishing.set(grant.clone());
         let sink = StampingClient { client: self.clone(), grant, survey: Default::default() };
         let mut publisher = Publisher::new(Arc::new(sink));
@@ -254,7 +251,7 @@ impl Client {
     /// Shows the nodes `grant` with its [classed reads](ChunkSource::read_as), so that those for people may borrow from
     /// their allowances. It may be one that writes nothing. A connection keeps the first that it has shown.
     pub fn show_grant(&self, grant: Grant) -> Result<(), Error> {
-        if !grant.is_for_reading(&self.network) && !grant.verify(&self.network) {
+        if !grant.is_genuine(&self.network) {
             return Err(Error::ForeignGrant);
         }
         self.reading.set(grant);
@@ -783,6 +780,15 @@ impl Sink for StampingClient {
 
     fn has_been_answered(&self) -> BoxFuture<'_, bool> {
         Box::pin(self.client.has_been_answered())
+    }
+}
+
+/// Fails unless a steward of `network` has issued `grant` for writing.
+pub fn ensure_writes(network: &Network, grant: &Grant) -> Result<(), Error> {
+    match grant.verify(network) {
+        true => Ok(()),
+        false if grant.is_genuine(network) => Err(Error::ReadingGrant),
+        false => Err(Error::ForeignGrant),
     }
 }
 

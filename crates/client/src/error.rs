@@ -196,7 +196,7 @@ pub enum Flaw {
 }
 
 /// A wait, rounded up.
-pub(crate) fn roughly(wait: Duration) -> String {
+fn roughly(wait: Duration) -> String {
     match wait.as_secs().div_ceil(60) {
         ..=1 => "a minute".into(),
         minutes @ ..=120 => format!("{minutes} minutes"),

@@ -7,16 +7,19 @@
 //! chunk's section is looked up, and asked whether it serves readers. While the section is silent, the read waits. A chunk is given up
 //! once a read of it has failed between two answers of its section, unless all that would hold it are away: that is
 //! waited for too, and does not keep the section's other chunks from being read.
+//!
+//! A read or a check that nodes refuse for their allowances waits for the next hour.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, join_all};
 use futures_util::{StreamExt, stream};
-use sectionstore_protocol::client::{PublishError, WriteError};
+use sectionstore_protocol::client::{BULK_HOLD, PublishError, WriteError};
 use sectionstore_protocol::history::{Generation, Section};
 use sectionstore_protocol::lookup::LookupError;
 use sectionstore_protocol::network::HOLDERS;
@@ -44,29 +47,85 @@ const ASKED: (usize, usize) = (20, HOLDERS);
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 /// A section that has just come back has so long to find its quorum.
 const RECOVERY: Duration = Duration::from_secs(30);
+/// An allowance that has no more by then has none until the month ends.
+const NEXT_HOUR: Duration = Duration::from_secs(3600);
+/// If so many waits in a row bring nothing, others take each hour first, or the refusals are lies.
+const WAITS_IN_VAIN: u32 = 3;
+
+/// What a patient client has begun to wait for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Awaited {
+    /// It does not answer.
+    Section(Prefix),
+    /// The volunteers' allowances of traffic have more after so long.
+    Allowances(Duration),
+}
 
 pub(crate) struct Patience {
     limit: Duration,
-    tell: Box<dyn Fn(Prefix) + Send + Sync>,
+    tell: Box<dyn Fn(Awaited) + Send + Sync>,
+    awaits_allowances: AtomicBool,
+    /// The end of the wait for allowances that was last told of.
+    told_until: Mutex<Option<Instant>>,
+    /// The nodes whose last answer to a check was a refusal for their allowance.
+    short: Mutex<BTreeSet<PublicKey>>,
     /// When a lookup was last waited for.
     last_outage: Mutex<Option<Instant>>,
 }
 
 impl Patience {
-    pub fn new(limit: Duration, tell: impl Fn(Prefix) + Send + Sync + 'static) -> Arc<Self> {
-        Arc::new(Self { limit, tell: Box::new(tell), last_outage: Mutex::default() })
+    pub fn new(limit: Duration, tell: impl Fn(Awaited) + Send + Sync + 'static) -> Arc<Self> {
+        Arc::new(Self {
+            limit,
+            tell: Box::new(tell),
+            awaits_allowances: (limit >= PATIENCE).into(),
+            told_until: Mutex::default(),
+            short: Mutex::default(),
+            last_outage: Mutex::default(),
+        })
+    }
+
+    /// Whether to try again, where allowances have given nothing `since` then and have more after `wait`. If so, it
+    /// has paused. That is for a minute at most, as an owner may allow more at any time.
+    async fn outlasts_allowances(&self, since: Instant, wait: Duration) -> bool {
+        let longest = if self.awaits_allowances.load(Relaxed) { NEXT_HOUR } else { self.limit };
+        if wait > longest || since.elapsed() >= longest * WAITS_IN_VAIN {
+            return false;
+        }
+        let now = Instant::now();
+        let is_news = {
+            let mut told = lock(&self.told_until);
+            told.take_if(|until| *until + BULK_HOLD <= now);
+            told.is_none() && told.replace(now + wait).is_none()
+        };
+        if is_news {
+            (self.tell)(Awaited::Allowances(wait));
+        }
+        sleep(wait.clamp(PAUSE, BULK_HOLD)).await;
+        true
+    }
+
+    /// Notes the `answer` of a `node` that was first asked `since` then, and says whether to ask again, after a pause.
+    pub async fn outlasts_check(&self, node: PublicKey, since: Instant, answer: &Response) -> bool {
+        let Response::Refused(Refusal::Allowance { seconds }) = *answer else {
+            lock(&self.short).remove(&node);
+            return false;
+        };
+        lock(&self.short).insert(node);
+        self.outlasts_allowances(since, Duration::from_secs(seconds.into())).await
     }
 }
 
 impl Client {
     /// A clone whose lookups, announcements and readers wait up to `limit` for a section, and call `tell` as a wait
     /// begins. If the rest of the network is silent too by then, a read fails with [`Error::Lookup`]. Its readers tell
-    /// [`Error::TakenDown`] from [`Error::Unavailable`].
+    /// [`Error::TakenDown`] from [`Error::Unavailable`]. With the [usual limit](PATIENCE) or more, they also wait for the
+    /// allowances' next hour.
     #[must_use]
     pub fn with_patience(
         &self,
         limit: Duration,
-        tell: impl Fn(Prefix) + Send + Sync + 'static,
+        tell: impl Fn(Awaited) + Send + Sync + 'static,
     ) -> Self {
         let (patience, client) = (Patience::new(limit, tell), self.without_patience());
         let sections = AskingClient { client: client.clone(), takedowns: OnceCell::new() };
@@ -76,8 +135,18 @@ impl Client {
     }
 
     /// A reader for long transfers, which has [ten minutes](PATIENCE) of that [patience](Self::with_patience).
-    pub fn patient_reader(&self, tell: impl Fn(Prefix) + Send + Sync + 'static) -> Reader {
+    pub fn patient_reader(&self, tell: impl Fn(Awaited) + Send + Sync + 'static) -> Reader {
         self.with_patience(PATIENCE, tell).reader()
+    }
+
+    /// Has a patient client and its clones wait for the allowances' next hour, though their limit is short.
+    pub fn await_allowances(&self) {
+        self.patience.iter().for_each(|patience| patience.awaits_allowances.store(true, Relaxed));
+    }
+
+    /// How many nodes have refused a patient client's last check for their allowances.
+    pub fn nodes_short_of_traffic(&self) -> usize {
+        self.patience.as_ref().map_or(0, |patience| lock(&patience.short).len())
     }
 
     pub(crate) fn without_patience(&self) -> Self {
@@ -146,7 +215,7 @@ impl Waiting<'_> {
             && let Ok(section) =
                 self.client.look(move |it| it.machine.map().anchor(&address).0).await
         {
-            (patience.tell)(section);
+            (patience.tell)(Awaited::Section(section));
         }
         sleep(PAUSE).await;
         *lock(&patience.last_outage) = Some(Instant::now());
@@ -270,6 +339,8 @@ struct State {
     away_since: BTreeMap<Prefix, Instant>,
     /// When a read last failed in a section whose wait is over.
     given_up: BTreeMap<Prefix, Instant>,
+    /// Since when allowances have refused reads, and no chunk has come.
+    short_since: Option<Instant>,
 }
 
 impl<S: Sections> Patient<S> {
@@ -281,7 +352,7 @@ impl<S: Sections> Patient<S> {
         last_read: Option<Address>,
     ) -> Result<(), Error> {
         let since = *lock(&self.state).silent_since.entry(section).or_insert_with(|| {
-            (self.patience.tell)(section);
+            (self.patience.tell)(Awaited::Section(section));
             Instant::now()
         });
         if since.elapsed() < self.patience.limit {
@@ -310,7 +381,7 @@ impl<S: Sections> Patient<S> {
             return false;
         };
         let since = *lock(&self.state).away_since.entry(section).or_insert_with(|| {
-            (self.patience.tell)(section);
+            (self.patience.tell)(Awaited::Section(section));
             Instant::now()
         });
         let waits = since.elapsed() < self.patience.limit;
@@ -330,7 +401,7 @@ impl<S: Sections> Patient<S> {
 
     fn note_read(&self, chunk: Address) {
         let mut state = lock(&self.state);
-        state.last_read = Some(chunk);
+        (state.last_read, state.short_since) = (Some(chunk), None);
         state.given_up.retain(|section, _| !section.covers(&chunk));
         state.silent_since.retain(|section, _| !section.covers(&chunk));
     }
@@ -372,6 +443,14 @@ impl<S: Sections> ChunkSource for Patient<S> {
                     return Err(Error::Unavailable(chunk));
                 }
                 let read = self.source.read(chunk, range.clone(), len).await;
+                if let Err(Error::Allowance { wait }) = read {
+                    let since = *lock(&self.state).short_since.get_or_insert_with(Instant::now);
+                    if self.sections.is_taken_down(chunk).await? {
+                        return Err(Error::TakenDown(chunk));
+                    } else if self.patience.outlasts_allowances(since, wait).await {
+                        continue;
+                    }
+                }
                 let Err(Error::Unavailable(_)) = read else {
                     if last_away.is_some() {
                         lock(&self.state).away_since.retain(|section, _| !section.covers(&chunk));

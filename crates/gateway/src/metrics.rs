@@ -10,7 +10,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
-use sectionstore_client::Stats;
+use sectionstore_client::{Stats, TrafficLeft};
 use sectionstore_protocol::Release;
 
 use crate::health::{NetworkHealth, SectionCondition};
@@ -101,7 +101,12 @@ impl Metrics {
     }
 
     /// What has been counted here, and then the figures that others keep.
-    pub fn encode(&self, health: &NetworkHealth, traffic: Stats, buffer_bytes: u64) -> String {
+    pub fn encode(
+        &self,
+        health: &NetworkHealth,
+        traffic: (Stats, TrafficLeft),
+        buffer_bytes: u64,
+    ) -> String {
         let mut text = String::new();
         encode_registry(&mut text, &self.registry)
             .and_then(|()| encode(&mut text, &snapshot(health, traffic, buffer_bytes)))
@@ -110,7 +115,11 @@ impl Metrics {
     }
 }
 
-fn snapshot(health: &NetworkHealth, traffic: Stats, buffer_bytes: u64) -> Registry {
+fn snapshot(
+    health: &NetworkHealth,
+    (traffic, left): (Stats, TrafficLeft),
+    buffer_bytes: u64,
+) -> Registry {
     let (mut registry, total) = (Registry::with_prefix(PREFIX), health.total);
     let sections: Family<[(&str, &str); 1], Gauge> =
         add(&mut registry, "sections", "Sections in the verified map, by their condition");
@@ -136,6 +145,21 @@ fn snapshot(health: &NetworkHealth, traffic: Stats, buffer_bytes: u64) -> Regist
         ("forks", "Pairs of certified conflicting entries seen: alert above zero", Some(forks)),
         ("room_bytes", "New records that fit before some section refuses them", room),
         ("tightest_section_percent", "How full that section is", percent),
+        (
+            "traffic_left_percent",
+            "Of the month's allowance, at the median node",
+            left.month_percent.map(u64::from),
+        ),
+        (
+            "reserve_left_percent",
+            "Of what this gateway's people may borrow there",
+            left.reserve_percent.map(u64::from),
+        ),
+        (
+            "bulk_wait_seconds",
+            "Until the allowances have more for bulk",
+            Some(left.bulk_wait.unwrap_or_default().as_secs()),
+        ),
     ] {
         // A figure that is not known is left out, as a zero would say that all is well.
         if let Some(value) = value {

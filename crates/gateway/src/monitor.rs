@@ -19,12 +19,12 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use sectionstore_client::audit::glance;
-use sectionstore_client::{Client, Error, Stats as Traffic};
+use sectionstore_client::{ChunkSource, Class, Client, Error, Stats as Traffic};
 use sectionstore_protocol::history::{Generation, Section};
 use sectionstore_protocol::map::{Anchor, Map};
 use sectionstore_protocol::release::Outdated;
 use sectionstore_protocol::wire::custody::Stats;
-use sectionstore_protocol::{Prefix, PublicKey};
+use sectionstore_protocol::{Address, Prefix, PublicKey};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{error, warn};
 
@@ -36,6 +36,8 @@ const ELDERS_EVERY: Duration = Duration::from_secs(15);
 /// How often the picture of the network is drawn anew. It is drawn sooner after a scrape, and at each
 /// tick while a page is open.
 const DRAW_EVERY: Duration = Duration::from_secs(15);
+/// How often some nodes are asked what their allowances have left, in case no read has told.
+const SAMPLE_EVERY: Duration = Duration::from_secs(600);
 /// How much more often a section is counted if it has changed or is not sound.
 const TROUBLE_WEIGHS: u32 = 10;
 /// A member's last answer no longer counts once its next is this late, though it is not yet called silent.
@@ -161,6 +163,19 @@ impl Monitor {
             closed = drawing => closed,
             () = self.poll_members() => unreachable!("the rounds never end"),
             () = self.count_members() => unreachable!("the rounds never end"),
+            () = self.sample_allowances() => unreachable!("the rounds never end"),
+        }
+    }
+
+    /// A dozen nodes answer a read of a chunk that does not exist, and each says what it has left.
+    async fn sample_allowances(&self) {
+        loop {
+            sleep(ELDERS_EVERY).await;
+            if self.known().pace().is_some() {
+                let anywhere = Address::of_chunk(format!("{:?}", Instant::now()).as_bytes());
+                self.client.read_as(Class::Bulk, anywhere, Some(0..1), 1).await.ok();
+                sleep(SAMPLE_EVERY).await;
+            }
         }
     }
 

@@ -9,6 +9,7 @@ use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use sectionstore_client::ChunkSource;
 use sectionstore_client::Root;
 use tower_http::cors::{AllowHeaders, Any, CorsLayer};
 
@@ -48,7 +49,8 @@ fn cors() -> CorsLayer {
 async fn report(
     State(Shared { monitor, budget, metrics, .. }): State<Shared>,
 ) -> impl IntoResponse {
-    let text = metrics.encode(&monitor.scrape(), monitor.traffic(), budget.leased_bytes());
+    let traffic = (monitor.traffic(), monitor.client.traffic_left());
+    let text = metrics.encode(&monitor.scrape(), traffic, budget.leased_bytes());
     ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text)
 }
 

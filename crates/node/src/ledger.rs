@@ -10,13 +10,13 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use std::{fs, io};
 
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use sectionstore_net::{Books, Meter};
-use sectionstore_protocol::allowance::Allowance;
-use serde::{Deserialize, Serialize};
+use sectionstore_protocol::allowance::{Allowance, Month};
 use tokio::sync::{oneshot, watch};
 use tracing::warn;
 
@@ -30,33 +30,21 @@ const FIRST_MONTH: &str = "2025-01";
 /// every start loses little. The most takes a home link some seconds, and a sync far less.
 const LEASE_BYTES: (u64, u64) = (4_000_000, 64_000_000);
 
-/// One month's traffic.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Month {
-    /// Bytes sent and received, with their packets' headers.
-    pub used: u64,
-    /// Those of them that were chunks for readers.
-    pub served: u64,
+/// What the node in `dir` has written down, under names such as `2027-01`.
+pub fn all_months(dir: &Path) -> io::Result<BTreeMap<String, Month>> {
+    match fs::read(dir.join(FILE)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(BTreeMap::new()),
+        bytes => Ok(serde_json::from_slice(&bytes?)?),
+    }
 }
 
-impl Month {
-    /// What the node in `dir` has written down, under names such as `2027-01`.
-    pub fn all(dir: &Path) -> io::Result<BTreeMap<String, Self>> {
-        match fs::read(dir.join(FILE)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(BTreeMap::new()),
-            bytes => Ok(serde_json::from_slice(&bytes?)?),
-        }
-    }
+/// The name of the present one.
+pub fn this_month() -> String {
+    calendar(Timestamp::now()).0
+}
 
-    /// The name of the present one.
-    pub fn now() -> String {
-        calendar(Timestamp::now()).0
-    }
-
-    pub(crate) fn of(books: &Books) -> Self {
-        let allowance = &books.allowance;
-        Self { used: allowance.used(), served: allowance.served() }
-    }
+fn month_of(books: &Books) -> Month {
+    books.allowance.month()
 }
 
 /// The month's name, and how many of its hours are left, counting this one.
@@ -65,6 +53,11 @@ fn calendar(now: Timestamp) -> (String, u32) {
     let days = u32::from((now.days_in_month() - now.day() + 1).unsigned_abs());
     let name = format!("{:04}-{:02}", now.year(), now.month());
     (name, days * 24 - u32::from(now.hour().unsigned_abs()))
+}
+
+fn month_age(now: Timestamp) -> Duration {
+    let now = TimeZone::UTC.to_datetime(now);
+    now.duration_since(now.first_of_month().start_of_day()).unsigned_abs()
 }
 
 pub(crate) struct TrafficLedger {
@@ -81,7 +74,7 @@ pub(crate) struct TrafficLedger {
 impl TrafficLedger {
     pub async fn open(dir: PathBuf, limit: Option<u64>) -> io::Result<Self> {
         let path = dir.clone();
-        let months = match blocking(move || Month::all(&path)).await {
+        let months = match blocking(move || all_months(&path)).await {
             Err(error) if limit.is_none() => {
                 warn!("cannot read {FILE}, and counts from nothing: {error}");
                 BTreeMap::new()
@@ -123,22 +116,22 @@ impl TrafficLedger {
             .unwrap_or(name);
         meter.update(|books| {
             if month.as_ref().is_none_or(|(counted, _)| *counted != name) {
-                let Month { used, served } = months.get(&name).copied().unwrap_or_default();
+                let written = months.get(&name).copied().unwrap_or_default();
                 let ahead = month.as_ref().filter(|(counted, _)| *counted > name);
-                let used = used + ahead.map_or(0, |(_, before)| books.allowance.used() - before);
+                let used =
+                    written.used + ahead.map_or(0, |(_, before)| books.allowance.used() - before);
                 let ended = month.replace((name, used));
-                months.extend(ended.map(|(name, _)| (name, Month::of(books))));
-                books.allowance = Allowance::new(None, used, hours_left).after_readers(served);
+                months.extend(ended.map(|(name, _)| (name, month_of(books))));
+                books.allowance = Allowance::resume(None, Month { used, ..written }, hours_left);
                 (books.credit, *write_at) = (0, used + LEASE_BYTES.0);
             }
             if books.allowance.limit != limit {
                 // As after a restart. One source may have had more of this hour than the new limit has for all.
-                let Month { used, served } = Month::of(books);
-                books.allowance = Allowance::new(limit, used, hours_left).after_readers(served);
+                books.allowance = Allowance::resume(limit, month_of(books), hours_left);
                 (books.credit, *write_at) = (0, 0);
             }
             books.allowance.set_hours_left(hours_left);
-            books.allowance.seconds_into_hour = now.as_second().rem_euclid(3600) as u32;
+            books.allowance.month_age = month_age(now);
         });
         let used = self.meter.look(|books| books.allowance.used());
         if used >= self.write_at {
@@ -155,8 +148,10 @@ impl TrafficLedger {
     }
 
     async fn write(&mut self, lease: u64) {
-        let month = self.meter.look(Month::of);
-        let month = Month { used: month.used + lease, ..month };
+        let month = self.meter.look(month_of);
+        // People who are borrowing may take all of the lease.
+        let debt = month.debt + if month.debt > 0 { lease } else { 0 };
+        let month = Month { used: month.used + lease, debt, ..month };
         self.months.extend(self.month.clone().map(|(name, _)| (name, month)));
         let json = serde_json::to_vec_pretty(&self.months).expect("its keys are strings");
         let compact = serde_json::to_vec(&self.months).expect("its keys are strings");
@@ -191,6 +186,7 @@ mod tests {
     fn the_hours_count_down_to_the_end_of_the_month() {
         assert_eq!(calendar(at("2028-02-01T00:59")), ("2028-02".into(), 29 * 24));
         assert_eq!(calendar(at("2027-12-31T23:00")), ("2027-12".into(), 1));
+        assert_eq!(month_age(at("2027-12-02T01:02")).as_secs(), 25 * 3600 + 120);
     }
 
     #[tokio::test]
@@ -201,7 +197,7 @@ mod tests {
         for _ in 0..100 {
             ledger.follow(now, LIMIT).await;
             let (used, credit) = ledger.meter.look(|books| (books.allowance.used(), books.credit));
-            let written = Month::all(dir.path()).unwrap()["2101-01"].used;
+            let written = all_months(dir.path()).unwrap()["2101-01"].used;
             assert!(credit <= written && written <= used + LEASE_BYTES.1, "{used} {written}");
             ledger.meter.update(|books| books.allowance.count(None, credit - used));
         }
@@ -227,6 +223,30 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_debt_survives_a_crash_and_a_new_limit_and_ends_with_its_month() {
+        use sectionstore_protocol::allowance::Reader;
+        use sectionstore_protocol::wire::{Class, Response};
+        let (dir, now) = (tempfile::tempdir().unwrap(), at("2101-01-09T12:00"));
+        let open = async || TrafficLedger::open(dir.path().into(), LIMIT).await.unwrap();
+        let (mut ledger, source) = (open().await, sectionstore_protocol::io::Source::of(None));
+        let person = Reader { source, class: Some(Class::Person), has_grant: true };
+        for _ in 0..30 {
+            ledger.follow(now, LIMIT).await;
+            ledger.meter.update(|books| {
+                books.allowance.ration(person, Response::Absent, Some(1_000_000));
+                books.allowance.count(Some(source), 1_000_000);
+            });
+        }
+        assert_eq!(ledger.meter.look(month_of).debt, 30_000_000);
+
+        ledger = open().await;
+        ledger.follow(now, Some(2_000_000_000)).await;
+        assert!(ledger.meter.look(month_of).debt >= 30_000_000);
+        ledger.follow(at("2101-02-01T00:00"), LIMIT).await;
+        assert_eq!(ledger.meter.look(month_of).debt, 0);
+    }
+
+    #[tokio::test]
     async fn a_new_month_begins_at_nothing_and_a_wrong_clock_erases_none() {
         let dir = tempfile::tempdir().unwrap();
         let mut ledger = TrafficLedger::open(dir.path().into(), LIMIT).await.unwrap();
@@ -234,7 +254,7 @@ mod tests {
             ledger.follow(at(time), LIMIT).await;
             assert!(ledger.meter.look(|books| books.credit > books.allowance.used()));
             ledger.meter.update(|books| books.allowance.count(None, more));
-            ledger.meter.look(Month::of).used
+            ledger.meter.look(month_of).used
         };
         assert_eq!(used_at("2101-01-31T23:59", 700).await, 700);
         assert_eq!(used_at("1970-01-01T00:00", 1).await, 701);
@@ -253,7 +273,7 @@ mod tests {
         ledger.follow(at("2101-01-09T12:00"), LIMIT).await;
         ledger.meter.update(|books| books.allowance.count(None, 700));
         ledger.follow(at("2101-03-09T12:00"), LIMIT).await;
-        assert_eq!(ledger.meter.look(Month::of).used, 700, "it has a new allowance");
+        assert_eq!(ledger.meter.look(month_of).used, 700, "it has a new allowance");
     }
 
     #[tokio::test]
@@ -263,7 +283,7 @@ mod tests {
         ledger.months = [("2200-01".to_owned(), Month { used: 700, ..Month::default() })].into();
         ledger.month = None;
         ledger.follow(at("2101-01-09T12:00"), LIMIT).await;
-        assert_eq!(ledger.meter.look(Month::of).used, 0);
+        assert_eq!(ledger.meter.look(month_of).used, 0);
     }
 
     #[cfg(target_os = "linux")]
@@ -282,7 +302,7 @@ mod tests {
             (spent, ledger.meter.look(|books| books.credit))
         };
         let (spent, credit) = spend_on_a_full_disk().await;
-        assert!(spent < credit && credit <= Month::all(dir.path()).unwrap()[&calendar(now).0].used);
+        assert!(spent < credit && credit <= all_months(dir.path()).unwrap()[&calendar(now).0].used);
 
         // Now it cannot even be written in place.
         fs::remove_file(dir.path().join(FILE)).unwrap();

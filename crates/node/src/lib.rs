@@ -29,9 +29,10 @@ pub use controls::{
     set_paused, take_back_leave, updates_allowed,
 };
 pub use errands::{Errands, Excuse, Surroundings};
-pub use ledger::Month;
+pub use ledger::{all_months, this_month};
 pub use life::{Error, run, run_tapped};
 pub use memory::{give_back, keep_some_free};
+pub use sectionstore_protocol::allowance::Month;
 pub use sectionstore_store::{Store, StoreError};
 pub use status::{Rest, Status, Traffic};
 pub use tap::Tap;

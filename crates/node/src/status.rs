@@ -120,7 +120,7 @@ impl Traffic {
         meter.look(|books| Self {
             limit: books.allowance.limit,
             level: books.allowance.level(),
-            month: Month::of(books),
+            month: books.allowance.month(),
         })
     }
 }

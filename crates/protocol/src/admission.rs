@@ -166,10 +166,12 @@ impl Grant {
         Self { key, issuer: steward.issuer, signature, name: None }
     }
 
-    /// Whether a steward of this network has [made it so](Self::issue_for_reading). It may have been revoked since.
-    pub fn is_for_reading(&self, network: &Network) -> bool {
-        self.issuer.verify(network)
-            && network.verify(&self.issuer.key, &GrantedReads(self.public()), &self.signature)
+    /// Whether a steward of this network has signed it, if only for reading. It may have been revoked since.
+    pub fn is_genuine(&self, network: &Network) -> bool {
+        self.verify(network)
+            || self.name.is_none()
+                && self.issuer.verify(network)
+                && network.verify(&self.issuer.key, &GrantedReads(self.public()), &self.signature)
     }
 
     /// Lets the grant publish versions of `name` too. `steward` must be the key that has issued it.
@@ -356,6 +358,20 @@ mod tests {
             assert!(!grant.verify(network));
             assert!(!grant.stamp(network, address).verify(network, address));
         }
+    }
+
+    #[test]
+    fn a_grant_for_reading_stamps_no_chunk_and_only_the_steward_issues_one() {
+        let (cast, address) = (Cast::new(Params::default()), Address([1; 32]));
+        let network = &cast.network;
+        let issue = |steward| Grant::issue_for_reading(network, steward, key("grant", 5));
+        let (grant, thief) = (issue(cast.steward()), impostor(network, &key("node", 0)));
+        assert_tamper_proof(&grant, |grant| grant.is_genuine(network));
+        let stamp = grant.stamp(network, address);
+        assert_tamper_proof(&(stamp, address), |(it, at)| it.verify_for_reading(network, *at));
+        assert!(!grant.verify(network) && !stamp.verify(network, address));
+        assert!(!issue(&thief).stamp(network, address).verify_for_reading(network, address));
+        assert!(cast.grant().stamp(network, address).verify_for_reading(network, address));
     }
 
     #[test]

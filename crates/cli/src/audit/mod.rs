@@ -107,6 +107,7 @@ impl Json<'_> {
 impl Args {
     pub async fn run(self, console: Console) -> Result<()> {
         let audit = async |client: &Client| {
+            client.await_allowances();
             let (mut link, mut is_earlier, mut subjects) = (None, false, Vec::new());
             if let Some(what) = &self.link {
                 let found = resolve(client, what).await?;
@@ -190,6 +191,12 @@ impl Args {
         let stale = Unconfirmed::new(&unconfirmed.iter().copied().filter(is_audited).collect());
         let unconfirmed = Unconfirmed::new(&unconfirmed);
         drop(bar);
+        if let short @ 1.. = client.nodes_short_of_traffic() {
+            console::note(format_args!(
+                "{} gave no answer as their monthly allowances of traffic are used up, and not as they are away",
+                count(short, "member")
+            ));
+        }
 
         let mut verdict = raise_alarm(client).await;
         verdict = verdict.and_then(|()| judge(histories.as_ref(), copies.as_ref(), files.as_ref()));

@@ -113,7 +113,7 @@ fn read(path: &Path, network: &Network) -> Result<S3Key> {
         "its secret key has under {LEAST_SECRET_CHARS} characters"
     );
     let grants = for_buckets(grant.iter().chain(&more_grants).map(|it| words::find("grant", it)))?;
-    ensure!(grants.iter().all(|grant| grant.verify(network)), Error::ForeignGrant);
+    grants.iter().try_for_each(|grant| sectionstore_client::ensure_writes(network, grant))?;
     Ok(S3Key { access_key, secret_key, grants })
 }
 

@@ -484,6 +484,13 @@ impl Steward {
         self.record(&[Issued::of_grant(&grant, label)])?;
         Ok(grant)
     }
+
+    pub fn grant_for_reading(&self, label: Option<String>) -> Result<Grant> {
+        self.ensure_may_issue()?;
+        let grant = Grant::issue_for_reading(&self.network, &self.key, fresh_key()?);
+        self.record(&[Issued::of_grant(&grant, label)])?;
+        Ok(grant)
+    }
 }
 
 /// Tells the steward's folder that the notices of its `file` are `delivered`. A file that lies elsewhere has no folder.

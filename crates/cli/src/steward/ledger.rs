@@ -305,7 +305,7 @@ fn find(ledger: &[Issued], network: &Network, given: &str) -> Result<Vec<Issued>
     } else if let Ok(grant) = words::parse::<Grant>("grant", given) {
         let has_both = words::parse::<InviteWord>("invite", given).is_ok();
         ensure!(!has_both, "that has both a grant and an invite: give one at a time");
-        ensure!(grant.verify(network), "that grant {foreign}");
+        ensure!(grant.is_genuine(network), "that grant {foreign}");
         Issued::of_grant(&grant, None)
     } else if let Ok(invite) = words::parse::<InviteWord>("invite", given) {
         ensure!(invite.invitation().verify(network), "that invite {foreign}");

@@ -62,7 +62,7 @@ pub enum Command {
     Invite(Invites),
     /// Stock a desk with invites, at which volunteers then enrol themselves
     Desk(desk::Args),
-    /// Print a grant, which lets a publisher write
+    /// Print a grant, which lets a publisher write, or a gateway draw on the reserve for people
     Grant(Grants),
     /// List the invites and grants that were issued, and whom each is for
     Ledger(revoke::ShowLedger),
@@ -167,6 +167,10 @@ pub struct Grants {
     /// Let it publish versions of the collection with this name, too. That is how a name is made
     #[arg(long)]
     name: Option<Name>,
+    /// Make it for a gateway that takes no uploads. It writes nothing, and lets that gateway's people go on
+    /// reading when the hour's part of the volunteers' traffic is gone
+    #[arg(long, conflicts_with = "name")]
+    read_only: bool,
     /// Whom it is for. It goes into the ledger, and nowhere else
     #[arg(long)]
     label: Option<String>,
@@ -216,7 +220,16 @@ impl Command {
             Self::Contacts(contacts) => contacts.run(console).await,
             Self::ReplaceKey(replace) => replace.run(console).await,
             Self::Announce(announce) => announce.run(console).await,
-            Self::Grant(Grants { folder, name, label }) => {
+            Self::Grant(Grants { folder, label, read_only: true, .. }) => {
+                console.word("grant", Steward::open(&folder.dir)?.grant_for_reading(label)?)?;
+                note(format_args!(
+                    "A grant is secret. `steward revoke` takes it back. The gateway's operator runs:\n  \
+                     {} gateway --ticket TICKET --grant GRANT",
+                    program()
+                ));
+                Ok(())
+            }
+            Self::Grant(Grants { folder, name, label, .. }) => {
                 let into = name.as_ref().map(|name| format!(" --into {name}")).unwrap_or_default();
                 console.word("grant", Steward::open(&folder.dir)?.grant(name, label)?)?;
                 note(format_args!(

@@ -163,7 +163,7 @@ fn claim(
     for given in given {
         let Known { key, name } = match words::parse::<Grant>("grant", given) {
             Ok(grant) => {
-                ensure!(grant.verify(network), "that grant is another network's, or forged");
+                ensure!(grant.is_genuine(network), "that grant is another network's, or forged");
                 Known { key: grant.public(), name: grant.name().cloned() }
             }
             // It may be a secret that was cut short.

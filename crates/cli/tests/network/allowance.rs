@@ -7,9 +7,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
+use sectionstore_client::{ChunkSource, Class, Client, Error};
 use sectionstore_lab::{Network, Node, wait_for, wait_until};
 use sectionstore_net::{Config, Incoming, Transport};
-use sectionstore_node::{Month, Rest, Status};
+use sectionstore_node::{Month, Rest, Status, all_months, this_month};
 use sectionstore_protocol::allowance::{Allowance, LEAST_BYTES, Level};
 use sectionstore_protocol::io::{CallId, NetOp};
 use sectionstore_protocol::node::Standing;
@@ -88,7 +89,7 @@ fn an_allowance_is_never_passed_though_the_node_crashes_and_its_share_is_larger(
     };
     wait_until("some chunks", || Ok(fetched()? >= 8 * MIB))?;
     drop(first);
-    let written = || Ok::<_, anyhow::Error>(Month::all(dir.path())?[&Month::now()].used);
+    let written = || Ok::<_, anyhow::Error>(all_months(dir.path())?[&this_month()].used);
     assert!(written()? >= fetched()?, "a crash has made it forget");
 
     // The limit is remembered too.
@@ -119,7 +120,7 @@ fn joiner_shuts_out_its_section() -> Result<()> {
     hours_left();
     let used = Allowance::new(Some(LEAST_BYTES), 0, 1).usable() / 100 * 75;
     fs::create_dir(shell.path("node"))?;
-    let months = serde_json::json!({ Month::now(): Month { used, ..Month::default() } });
+    let months = serde_json::json!({ this_month(): Month { used, ..Month::default() } });
     shell.write("node/traffic.json", months.to_string());
     let line = format!("node --dir node --invite invite --monthly-traffic {LEAST_BYTES}");
     let _node = shell.spawn(&line, "log");
@@ -138,7 +139,7 @@ fn a_node_that_runs_low_refuses_readers_then_steps_aside_and_comes_back() -> Res
     let node = network.nodes()?.remove(3);
     hours_left();
     let node = crash(&network, &node, || {
-        let months = serde_json::json!({ Month::now(): Month { used: USED, ..Month::default() } });
+        let months = serde_json::json!({ this_month(): Month { used: USED, ..Month::default() } });
         Ok(fs::write(node.dir.join("traffic.json"), months.to_string())?)
     })?;
     await_status(&node, "its return", is_adult)?;
@@ -203,6 +204,64 @@ fn one_source_gets_half_of_the_hour_and_is_shut_out_if_it_goes_on() -> Result<()
     assert!(read + uploads as u64 * MIB < HOUR * 4 / 5, "{read} and {uploads}");
     assert!(matches!(Stranger::new(&network, &node, 4)?.read(chunk), Some(Response::Whole(_))));
     Ok(())
+}
+
+/// Gives each node a limit that leaves its readers about so many bytes an `hour`, whatever the date.
+fn limit_hours(network: &Network, hour: u64) -> Result<()> {
+    let hours = hours_left();
+    network.nodes()?.iter().try_for_each(|node| {
+        let used = Status::read(&node.dir)?.traffic.month.used;
+        limit(network, node, just_above(Level::Low, used + hour * hours)).map(drop)
+    })
+}
+
+#[test]
+fn people_borrow_by_a_grant_that_writes_nothing_until_it_is_revoked_and_get_waits() -> Result<()> {
+    let network = start("--nodes 5 --elders 4");
+    let (records, chunks) = network.fill(1, MIB, 5)?;
+    let chunk = chunks.first().context("no chunk")?.to_string().parse()?;
+    let (steward, ticket) = (network.dir().join("steward"), network.dev()?.ticket);
+    let steward = steward.to_str().unwrap();
+    let grant = network.run(&["steward", "grant", "--read-only", "--dir", steward])?;
+    let (grant, shell) = (grant.trim(), crate::shell::Shell::new());
+    shell.write("page", "a page");
+    shell.refuses(
+        &format!("put page --ticket {ticket} --grant {grant}"),
+        "only for a gateway's reads",
+    );
+    limit_hours(&network, 100 * MIB)?;
+
+    let runtime = tokio::runtime::Runtime::new()?;
+    let connect = || anyhow::Ok(runtime.block_on(Client::connect(&ticket.parse()?, None))?);
+    let (stranger, gateway) = (connect()?, connect()?);
+    gateway.show_grant(grant.parse()?)?;
+    let read =
+        |client: &Client, class| runtime.block_on(client.read_as(class, chunk, None, 1 << 20));
+    let exhaust = |client, class| (0..2000).find_map(|_| read(client, class).err());
+    assert!(matches!(exhaust(&stranger, Class::Person), Some(Error::Allowance { .. })));
+    assert!(matches!(exhaust(&gateway, Class::Bulk), Some(Error::Allowance { .. })));
+    for _ in 0..10 {
+        assert_eq!(read(&gateway, Class::Person)?.len() as u64, MIB);
+    }
+    wait_until("the gateway's figures", || {
+        exhaust(&gateway, Class::Bulk);
+        let left = gateway.traffic_left();
+        Ok(left.bulk_wait.is_some()
+            && left.month_percent.is_some()
+            && left.reserve_percent.is_some())
+    })?;
+
+    network.run(&["steward", "revoke", grant, "--dir", steward, "--ticket", &ticket, "--yes"])?;
+    wait_until("the end of its reserve", || {
+        let is_refused = matches!(exhaust(&gateway, Class::Person), Some(Error::Allowance { .. }));
+        Ok(is_refused && gateway.traffic_left().reserve_percent.is_none())
+    })?;
+
+    // A new hour must not begin before it has been refused.
+    hours_left();
+    exhaust(&stranger, Class::Person);
+    let get = shell.spawn(&format!("get {} -o copy --ticket {ticket}", records[0].link), "get.log");
+    get.says("allowances of traffic are used up").map(drop)
 }
 
 fn is_short(answer: Option<Response>) -> bool {

@@ -17,7 +17,8 @@ fn promtool_accepts_the_rules_and_they_fire_when_they_should() -> Result<()> {
 #[test]
 fn a_gateway_reports_a_lost_quorum_and_missing_copies() -> Result<()> {
     // Repair is slow at this limit, so that a shortage lasts.
-    let network = Network::start(BINARY, "--nodes 9 --elders 4 --spares 0 --download-limit 1Mbit")?;
+    let options = "--nodes 9 --elders 4 --spares 0 --download-limit 1Mbit --monthly-traffic 300GB";
+    let network = Network::start(BINARY, options)?;
     let (shell, url) = (Shell::of(&network), &network.dev()?.gateways[0].url);
     shell.script("head -c 1000000 /dev/urandom > scan; sectionstore put scan")?;
     // An open page keeps the figures fresh.
@@ -26,6 +27,7 @@ fn a_gateway_reports_a_lost_quorum_and_missing_copies() -> Result<()> {
     let shows = |line: &str| wait_until(line, || Ok(metrics()?.lines().any(|found| found == line)));
     shows("sectionstore_sections{condition=\"sound\"} 1")?;
     shows("sectionstore_short_copies 0")?;
+    wait_until("the month's figures", || Ok(metrics()?.contains("\nsectionstore_reserve_left")))?;
 
     let (rules, known) = (std::fs::read_to_string(format!("{DIST}/alerts.yml"))?, metrics()?);
     let words = rules.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use rustix::process::Signal;
 use sectionstore_lab::{Network, wait_for};
-use sectionstore_node::{Limit, Month, is_paused};
+use sectionstore_node::{Limit, all_months, is_paused};
 
 use crate::BINARY;
 use crate::browser::Browser;
@@ -100,7 +100,7 @@ fn the_months_count_is_no_less_than_what_has_crossed_the_network_card() -> Resul
         home.await_adult()?;
         assert!(home.job.end(Signal::TERM)?.success());
         let counted: u64 =
-            Month::all(&home.machine.shell.path("node"))?.values().map(|it| it.used).sum();
+            all_months(&home.machine.shell.path("node"))?.values().map(|it| it.used).sum();
         let crossed: u64 =
             home.machine.run("awk '/eth:/ { print $2 + $10 }' /proc/net/dev")?.parse()?;
         eprintln!("behind {nat:?}: {counted} bytes counted, and {crossed} crossed");

@@ -38,6 +38,7 @@ use sectionstore_protocol::history::Section;
 use sectionstore_protocol::notice::Takedowns;
 use sectionstore_protocol::wire::{Call, Refusal, Request, Response};
 use sectionstore_protocol::{Abroad, Address, Notices, Prefix, PublicKey};
+use tokio::time::Instant;
 
 use crate::{Client, Error};
 
@@ -150,10 +151,20 @@ pub trait Nodes {
         None
     }
 
-    /// [`Self::call`] with patience for a node that is busy or has just started.
+    /// Whether to ask `node` again, as its `answer` is that its allowance is short. If so, this has paused.
+    async fn outlasts(&self, _node: PublicKey, _since: Instant, _answer: &Response) -> bool {
+        false
+    }
+
+    /// [`Self::call`] with patience for a node that is busy, has just started, or has no traffic left in this hour.
     async fn ask(&self, section: &Section, node: PublicKey, request: Request) -> Option<Response> {
+        let began = Instant::now();
         for attempt in 1..=ATTEMPTS {
-            match self.call(section, node, request.clone()).await? {
+            let mut answer = self.call(section, node, request.clone()).await?;
+            while self.outlasts(node, began, &answer).await {
+                answer = self.call(section, node, request.clone()).await?;
+            }
+            match answer {
                 Response::Refused(
                     Refusal::Busy | Refusal::Starting | Refusal::Allowance { .. },
                 ) => tokio::time::sleep(PAUSE * attempt).await,
@@ -178,6 +189,11 @@ impl Nodes for Client {
     ) -> Option<Response> {
         let reply = Self::call(self, node, Call { known: section.tip(), request }, limit).await;
         reply.ok().map(|reply| reply.response)
+    }
+
+    async fn outlasts(&self, node: PublicKey, since: Instant, answer: &Response) -> bool {
+        let Some(patience) = &self.patience else { return false };
+        patience.outlasts_check(node, since, answer).await
     }
 
     async fn abroad(&self, section: &Section) -> Option<Abroad> {

@@ -383,3 +383,46 @@ async fn the_first_chunk_is_read_again_if_an_outage_has_only_just_ended() {
     let source = patience::source(memory.clone(), Returning(memory), patience);
     assert_eq!(source.read(page(1), None, 0).await.unwrap(), &b"1"[..]);
 }
+
+/// Refuses all reads until then, and says that it has more after so long.
+struct Short(Arc<Memory>, Instant, Duration);
+
+impl crate::ChunkSource for Short {
+    fn chunk_bytes(&self) -> usize {
+        MIB
+    }
+
+    fn read(
+        &self,
+        chunk: Address,
+        range: Option<std::ops::Range<u32>>,
+        len: u32,
+    ) -> futures_util::future::BoxFuture<'_, Result<bytes::Bytes, Error>> {
+        match self.1.checked_duration_since(Instant::now()) {
+            Some(left) => Box::pin(async move { Err(Error::Allowance { wait: left.min(self.2) }) }),
+            None => self.0.read(chunk, range, len),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_get_waits_for_the_allowances_next_hour_but_not_for_the_next_month_or_for_ever() {
+    let minutes = |count: u64| Duration::from_secs(60 * count);
+    // For how long they are short, what they say, and after how many minutes the `get` ends.
+    for (short, said, ends) in [(50, 50, 50), (9000, 9000, 0), (9000, 30, 180)] {
+        let ((memory, link, ..), to) = (book().await, tempdir().unwrap());
+        let (began, told) = (Instant::now(), Arc::new(std::sync::Mutex::new(Vec::new())));
+        let tell = told.clone();
+        let patience = Patience::new(PATIENCE, move |what| tell.lock().unwrap().push(what));
+        let source = Arc::new(Short(memory.clone(), began + minutes(short), minutes(said)));
+        let reader = Reader::new(patience::source(source, memory, patience));
+        let got = reader.get(&link, &to.path().join("copy"), |_| {}).await;
+        assert_eq!(began.elapsed().as_secs() / 60, ends);
+        if short == ends {
+            got.unwrap();
+            assert_eq!(*told.lock().unwrap(), [crate::Awaited::Allowances(minutes(50))]);
+        } else {
+            assert!(got.unwrap_err().to_string().contains("allowances of traffic"));
+        }
+    }
+}

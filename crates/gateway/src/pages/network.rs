@@ -6,6 +6,7 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::response::Response;
 use maud::{Markup, html};
+use sectionstore_client::{ChunkSource, TrafficLeft};
 use sectionstore_protocol::Prefix;
 
 use super::{Site, atlas, badge, basis, figure, number, section_link, silent, sum};
@@ -27,6 +28,7 @@ pub(super) async fn get(State(site): State<Arc<Site>>) -> Response {
         dl #figures data-live {
             (figures(&health))
             @if let Some(figure) = super::abroad::lacking(&site, &health) { (figure) }
+            (traffic(site.shared.monitor.client.traffic_left()))
             (room(&health)) (reads(&site.shared.metrics.recent_reads))
         }
         div #basis data-live { (basis(&health, &health.total)) }
@@ -112,6 +114,20 @@ fn room(health: &NetworkHealth) -> Markup {
     figure("Room", format!("{}{}", if is_whole { "" } else { "at most " }, size(bytes)), tightest)
 }
 
+/// Nothing while most nodes have no limit.
+fn traffic(left: TrafficLeft) -> Markup {
+    let reserve = match left.reserve_percent {
+        Some(percent) => format!("{percent}% of the reserve for people"),
+        None => "no reserve for people, as this gateway shows no live grant".into(),
+    };
+    let bulk =
+        left.bulk_wait.map(|wait| format!("; bulk waits {} min", wait.as_secs().div_ceil(60)));
+    let remark = format!("of a typical node's month; {reserve}{}", bulk.unwrap_or_default());
+    html! {
+        @if let Some(percent) = left.month_percent { (figure("Traffic left", format!("{percent}%"), remark)) }
+    }
+}
+
 fn reads(waits: &RecentWaits) -> Markup {
     let show = |wait: Option<Duration>| match wait {
         Some(wait) if wait < Duration::from_millis(10) => {
@@ -190,6 +206,15 @@ mod tests {
     use sectionstore_protocol::wire::custody::Stats;
 
     use super::*;
+
+    #[test]
+    fn the_page_says_what_is_left_of_the_month_and_when_the_gateway_has_no_reserve() {
+        let says = |month_percent, reserve_percent| {
+            traffic(TrafficLeft { month_percent, reserve_percent, bulk_wait: None }).into_string()
+        };
+        assert!(["61%", "7% of the reserve"].iter().all(|it| says(Some(61), Some(7)).contains(it)));
+        assert!(says(Some(61), None).contains("no live grant") && says(None, None).is_empty());
+    }
 
     #[test]
     fn the_page_says_when_members_have_no_room_for_their_chunks() {

@@ -6,9 +6,11 @@
 //! | of the allowance | |
 //! |---|---|
 //! | up to 75% | What is left of this, divided by the hours that are left of the month, is the *hour's budget*. A stranger is given a chunk only if its source has then had no more of that than remains for all others. |
-//! | 75% to 92% | The budget is nothing, so readers are refused. The node does its part. |
+//! | 75% to 92% | The budget is nothing, so only people who may borrow are served. The node does its part. |
 //! | 92% to 100% | The node [steps aside](Level::SteppingAside): it leaves, in the usual way. |
 //! | 100% | It is [spent](Level::Spent), and closes its socket. |
+//!
+//! People's reads through a gateway with a grant may [borrow](Allowance::reserve) up to a week's part from the later hours.
 //!
 //! In an [outage](Allowance::is_in_outage) the survivors have all the readers, while repair takes the hour's budget.
 //! So readers may then draw on the coming week: each hour gives them seven average hours' worth, up to 90%.
@@ -25,11 +27,14 @@
 //! for the driver. `journal/allowance.md` has the reasons.
 
 mod messages;
+#[cfg(test)]
+mod months;
 mod readers;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -105,18 +110,32 @@ pub struct Allowance {
     pub limit: Option<u64>,
     /// Whether over a third of the section is silent, as custody finds.
     pub is_in_outage: bool,
-    /// For telling those who are refused when to come back.
-    pub seconds_into_hour: u32,
-    used: u64,
-    served: u64,
+    /// How much of the month has passed.
+    pub month_age: Duration,
+    month: Month,
     hour: Hour,
+}
+
+/// One month's traffic. It is all that a node must remember across a restart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Month {
+    /// Bytes sent and received, with their packets' headers.
+    pub used: u64,
+    /// Those of them that were chunks for readers.
+    pub served: u64,
+    /// Those that were for no stranger: votes, probes and repair.
+    #[serde(default)]
+    pub upkeep: u64,
+    /// What people's reads have borrowed from the month's later hours, and no hour has repaid yet.
+    #[serde(default)]
+    pub debt: u64,
 }
 
 #[derive(Clone, Debug, Default)]
 struct Hour {
     /// The month's hours from this one on.
     left: u32,
-    /// What does not count against this hour: the earlier ones' bytes, and rubbish.
+    /// What does not count against this hour: the earlier ones' bytes, rubbish, and what people have borrowed.
     used_before: u64,
     /// The sum of the accounts' `rubbish`.
     rubbish: u64,
@@ -124,6 +143,8 @@ struct Hour {
     blamed: u64,
     /// The sum of the accounts' `promised`.
     promised: u64,
+    /// The sum of the accounts' `lent`.
+    lent: u64,
     /// All that has been promised to strangers, whether it has moved yet or not.
     given: u64,
     /// Of [`TRUSTED_BYTES`]: for those who have shown no grant, and as much again for those who have.
@@ -144,7 +165,9 @@ struct Account {
     promised: u64,
     /// What may still move with those, as their [`OVERHEAD`].
     overhead: u64,
-    /// The part of `moved` that was neither.
+    /// Like those two, but from the reserve. It never counts as `moved`.
+    lent: u64,
+    /// The part of `moved` that was none of these.
     rubbish: u64,
     /// The uploads that are on their way, which may yet turn out to be no rubbish.
     arriving: u64,
@@ -163,32 +186,31 @@ impl Account {
 impl Allowance {
     /// With so many bytes of the month `used`, and `hours_left` of it, counting this one.
     pub fn new(limit: Option<u64>, used: u64, hours_left: u32) -> Self {
-        let hour = Hour { left: hours_left, used_before: used, ..Hour::default() };
-        Self { limit, used, hour, ..Self::default() }
+        Self::resume(limit, Month { used, ..Month::default() }, hours_left)
     }
 
-    /// The same, where readers have been `served` so many of those bytes.
-    #[must_use]
-    pub fn after_readers(mut self, served: u64) -> Self {
-        self.served = served;
-        self
+    /// The same with all that an earlier run has counted.
+    pub fn resume(limit: Option<u64>, month: Month, hours_left: u32) -> Self {
+        let hour = Hour { left: hours_left, used_before: month.used, ..Hour::default() };
+        Self { limit, month, hour, ..Self::default() }
     }
 
     /// Begins another hour of the same month, unless it is this one.
     pub fn set_hours_left(&mut self, hours_left: u32) {
         if hours_left != self.hour.left {
-            self.hour = Self::new(self.limit, self.used, hours_left).hour;
+            self.month.debt = self.month.debt.saturating_sub(self.unused());
+            self.hour = Self::new(self.limit, self.month.used, hours_left).hour;
         }
     }
 
     /// The month's bytes so far.
     pub fn used(&self) -> u64 {
-        self.used
+        self.month.used
     }
 
-    /// Those of them that were chunks for strangers.
-    pub fn served(&self) -> u64 {
-        self.served
+    /// The same, with what they were for.
+    pub fn month(&self) -> Month {
+        self.month
     }
 
     /// The count at which it is [`Level::Spent`]. A hundredth is kept back for what nobody counts.
@@ -198,7 +220,7 @@ impl Allowance {
 
     /// How much is left.
     pub fn level(&self) -> Level {
-        match self.used {
+        match self.month.used {
             used if used >= self.usable() => Level::Spent,
             used if used >= self.percent(STEP_ASIDE_AT) => Level::SteppingAside,
             used if used >= self.percent(READERS_UP_TO) => Level::Low,
@@ -208,14 +230,17 @@ impl Allowance {
 
     /// Counts bytes that have moved, to or from a member or else a `stranger`.
     pub fn count(&mut self, stranger: Option<Source>, bytes: u64) {
-        self.used = self.used.saturating_add(bytes);
+        self.month.used = self.month.used.saturating_add(bytes);
+        self.month.upkeep += if stranger.is_none() { bytes } else { 0 };
         if let Some(source) = stranger.filter(|_| self.limit.is_some()) {
             let most_blamed = self.rubbish_limits().1 / LARGEST_BURST;
             let account = self.hour.accounts.entry(self.hour.name(source)).or_default();
             let kept = account.promised.min(bytes);
-            let overhead = account.overhead.min(bytes - kept);
-            let rubbish = bytes - kept - overhead;
-            account.moved += bytes;
+            let borrowed = account.lent.min(bytes - kept);
+            let overhead = account.overhead.min(bytes - kept - borrowed);
+            let rubbish = bytes - kept - overhead - borrowed;
+            account.moved += bytes - borrowed;
+            account.lent -= borrowed;
             account.promised -= kept;
             account.overhead -= overhead;
             account.rubbish += rubbish;
@@ -224,8 +249,10 @@ impl Allowance {
             self.hour.blamed += account.blamed;
             self.hour.promised -= kept;
             self.hour.rubbish += rubbish;
-            // It is taken from all hours, and not from this one's readers.
-            self.hour.used_before += rubbish;
+            self.hour.lent -= borrowed;
+            self.month.debt += borrowed;
+            // These are taken from all hours, and not from this one's readers.
+            self.hour.used_before += rubbish + borrowed;
         }
     }
 
@@ -265,7 +292,7 @@ impl Allowance {
         account.rubbish -= counted;
         self.hour.rubbish -= counted;
         self.hour.used_before -= counted;
-        self.used -= counted;
+        self.month.used -= counted;
         self.promise(source, bytes, self.remains_for_work());
         self.count(Some(source), counted);
     }
@@ -383,18 +410,19 @@ impl Allowance {
 
     /// Of this hour's budget.
     fn unused(&self) -> u64 {
-        let taken = self.used.saturating_sub(self.hour.used_before) + self.hour.promised;
+        let taken = self.month.used.saturating_sub(self.hour.used_before) + self.hour.promised;
         self.budget().saturating_sub(taken)
     }
 
     /// For this hour's readers.
     fn remains(&self) -> u64 {
-        self.unused().max(self.advance())
+        self.unused().saturating_sub(self.repayment()).max(self.advance())
     }
 
     /// The same if repair is left out.
     fn remains_for_work(&self) -> u64 {
-        let room = self.percent(STRANGERS_UP_TO).saturating_sub(self.used + self.hour.promised);
+        let room =
+            self.percent(STRANGERS_UP_TO).saturating_sub(self.month.used + self.hour.promised);
         let given = self.hour.given + self.hour.given / OVERHEAD;
         self.budget().saturating_sub(given).min(room).max(self.remains())
     }
@@ -402,7 +430,8 @@ impl Allowance {
     /// What strangers may still draw on later hours, whatever repair has taken of this one.
     fn advance(&self) -> u64 {
         let hourly = u64::from(self.is_in_outage) * self.percent(READERS_UP_TO) / HOUR_OF_AN_OUTAGE;
-        let room = self.percent(STRANGERS_UP_TO).saturating_sub(self.used + self.hour.promised);
+        let room =
+            self.percent(STRANGERS_UP_TO).saturating_sub(self.month.used + self.hour.promised);
         hourly.saturating_sub(self.hour.given).min(room)
     }
 

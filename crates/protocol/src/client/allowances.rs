@@ -113,3 +113,46 @@ fn median<T: Copy + Ord>(mut values: Vec<T>) -> Option<T> {
     let middle = values.len().checked_sub(1)? / 2;
     Some(*values.select_nth_unstable(middle).1)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::key;
+
+    const CHUNK: usize = 1 << 20;
+
+    /// After so many nodes have said that they are `short` for ten minutes, and so many others that they have no limit.
+    fn after(short: u32, others: u32) -> Allowances {
+        let mut allowances = Allowances::default();
+        let left = Left {
+            bulk_bytes: 0,
+            renews_in_seconds: 600,
+            month_percent: 40,
+            reserve_percent: Some(7),
+        };
+        for number in 0..short + others {
+            let node = key("node", number).public();
+            allowances.hear(Time::default(), node, (number < short).then_some(left));
+        }
+        allowances
+    }
+
+    #[test]
+    fn bulk_is_held_back_only_on_the_recent_word_of_most_nodes_and_not_of_a_few() {
+        let wait = |short, others, seconds| {
+            let now = Time(Duration::from_secs(seconds));
+            after(short, others).sum_up(now, CHUNK).bulk_wait.map(|wait| wait.as_secs())
+        };
+        assert_eq!(wait(8, 4, 10), Some(590));
+        assert_eq!([wait(7, 5, 10), wait(3, 0, 10), wait(8, 4, 60)], [None; 3]);
+    }
+
+    #[test]
+    fn the_months_figures_are_unknown_while_most_nodes_have_no_limit() {
+        let figures = |limited, others| {
+            let left = after(limited, others).sum_up(Time::default(), CHUNK);
+            (left.month_percent, left.reserve_percent)
+        };
+        assert_eq!([figures(5, 5), figures(4, 5)], [(Some(40), Some(7)), (None, None)]);
+    }
+}

@@ -47,3 +47,36 @@ impl Versioned for Reply {
 }
 
 impl Versioned for Note {}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Address;
+    use crate::wire::{Class, Left, Request};
+
+    #[test]
+    fn protocol_5_gets_plain_reads_and_hears_busy_of_an_allowance() {
+        let call = |class| Call {
+            known: Default::default(),
+            request: Request::read_as(class, Address([1; 32]), Some(1..2)),
+        };
+        let classed = call(Some(Class::Person));
+        assert_eq!(
+            [5, 6].map(|it| classed.encode_in(it)),
+            [&call(None), &classed].map(codec::encode)
+        );
+
+        let reply = |response| Reply { tip: Default::default(), response };
+        let left =
+            Left { bulk_bytes: 1, renews_in_seconds: 2, month_percent: 3, reserve_percent: None };
+        let (short, busy) = (Refusal::Allowance { seconds: 9 }, Refusal::Busy);
+        for (new, old) in [
+            (Response::Refused(short), Response::Refused(busy)),
+            (Response::Refused(short).with_left(left), Response::Refused(busy)),
+            (Response::Whole("page".into()).with_left(left), Response::Whole("page".into())),
+        ] {
+            let (new, old) = (reply(new), reply(old));
+            assert_eq!([5, 6].map(|it| new.encode_in(it)), [&old, &new].map(codec::encode));
+        }
+    }
+}

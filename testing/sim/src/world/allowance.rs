@@ -48,10 +48,10 @@ impl World {
     pub(super) fn follow_allowance(&mut self, node: HostId) {
         self.queue.push(self.now + LOOK_EVERY, Event::Meter(node));
         let (hours_left, standing) = (self.hours_left(), self.standing(node));
-        let (is_in_outage, seconds) = (self.is_in_outage(node), self.now.0.as_secs() % 3600);
+        let (is_in_outage, age) = (self.is_in_outage(node), self.now.0);
         let Some(allowance) = &mut self.host_mut(node).volunteer_mut().allowance else { return };
         allowance.set_hours_left(hours_left);
-        (allowance.is_in_outage, allowance.seconds_into_hour) = (is_in_outage, seconds as u32);
+        (allowance.is_in_outage, allowance.month_age) = (is_in_outage, age);
         match (allowance.level(), standing) {
             (Level::Ample | Level::Low, _) | (_, None) => {}
             (Level::Spent, _) | (_, Some(Standing::Left)) => self.kill(node),

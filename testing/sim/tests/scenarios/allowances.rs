@@ -3,8 +3,9 @@
 use std::cmp::Reverse;
 
 use sectionstore_protocol::allowance::{Allowance, Level};
+use sectionstore_protocol::client::{OpOutcome, ReadError};
 use sectionstore_protocol::wire::custody::{self, Need};
-use sectionstore_protocol::wire::{Forwarded, Refusal, Request, Response};
+use sectionstore_protocol::wire::{Class, Forwarded, Refusal, Request, Response};
 use sectionstore_protocol::{Address, Hash};
 use sectionstore_sim::{Envelope, HostId, Op, Setup, World, millis, secs};
 
@@ -237,4 +238,92 @@ fn a_node_whose_allowance_is_lowered_below_what_it_has_used_hands_over() {
     world.run_until("it is gone", secs(120), |w| !w.is_member(node));
     let removals = entries(&world, start, is_removal);
     assert!(removals.is_empty(), "it has stopped without handing over");
+}
+
+/// A gateway with a grant, in front of nodes that all have an allowance.
+struct Gateway {
+    host: HostId,
+    chunks: Vec<Address>,
+}
+
+impl Gateway {
+    fn new(seed: u32) -> (World, Self) {
+        let mut world = World::grown(heavy(Setup::new(seed).one_section(7)), 20);
+        let chunks = world.stock(100, CHUNK);
+        world.nodes().iter().for_each(|node| world.set_allowance(*node, LIMIT, 0));
+        let host = world.add_client_in(100);
+        world.set_shows_grant(host, true);
+        (world, Self { host, chunks })
+    }
+
+    fn begin(&self, world: &mut World, class: Class) -> Op {
+        let chunk = self.chunks[world.dice.usize(..self.chunks.len())];
+        world.begin_read_as(self.host, class, chunk, CHUNK as u32)
+    }
+
+    /// Reads until so many in a row are refused for the allowances, and gives the last wait in seconds.
+    fn exhaust(&self, world: &mut World, class: Class) -> u64 {
+        let mut refused = 0;
+        for _ in 0..5000 {
+            let read = self.begin(world, class);
+            match world.finish(read) {
+                OpOutcome::Read(Ok(_)) => refused = 0,
+                OpOutcome::Read(Err(ReadError::Allowance { wait })) if refused == 100 => {
+                    return wait.as_secs();
+                }
+                OpOutcome::Read(Err(ReadError::Allowance { .. })) => refused += 1,
+                other => panic!("{other:?}"),
+            }
+        }
+        panic!("the allowances never run short");
+    }
+}
+
+#[test]
+fn people_read_and_repair_is_in_time_while_a_crawl_takes_each_hour() {
+    for seed in 0..2 {
+        let (mut world, gateway) = Gateway::new(seed);
+        for hour in 1..=2 {
+            let wait = gateway.exhaust(&mut world, Class::Bulk);
+            assert!((world.now().0.as_secs() + wait).abs_diff(3600 * hour) <= 3, "{wait}");
+
+            let host = gateway.host;
+            let refusals = world.record(move |it| {
+                let answer = it.message.response().map(|it| it.clone().split_left().0);
+                it.to == host
+                    && matches!(answer, Some(Response::Refused(Refusal::Allowance { .. })))
+            });
+            let victims = closest(&world, &gateway.chunks[0], 2);
+            victims.iter().for_each(|node| world.kill(*node));
+            let (stopped, mut people, mut seconds) = (world.now(), Vec::new(), 0);
+            while !world.is_repaired_since(stopped) || seconds < 180 {
+                people.push(gateway.begin(&mut world, Class::Person));
+                (0..10).for_each(|_| _ = gateway.begin(&mut world, Class::Bulk));
+                world.run_for(secs(1));
+                seconds += 1;
+            }
+            world.run_for(secs(30));
+            assert!(people.iter().all(|read| world.succeeded(*read)), "seed {seed}, hour {hour}");
+            assert!(refusals.count() < 200, "{} of 1,800 bulk reads reach nodes", refusals.count());
+            world.run_for(secs(3600 * hour + 5) - world.now().0);
+        }
+    }
+}
+
+#[test]
+fn a_gateway_whose_grant_is_revoked_borrows_no_more_and_its_people_hear_why() {
+    let (mut world, gateway) = Gateway::new(2);
+    let debt = |world: &World| -> u64 {
+        world.nodes().into_iter().map(|node| world.allowance(node).unwrap().month().debt).sum()
+    };
+    gateway.exhaust(&mut world, Class::Bulk);
+    for _ in 0..100 {
+        let read = gateway.begin(&mut world, Class::Person);
+        assert!(matches!(world.finish(read), OpOutcome::Read(Ok(_))));
+    }
+    let borrowed = debt(&world);
+    assert!(borrowed > 80 << 20, "{borrowed}");
+    world.set_shows_grant(gateway.host, false);
+    gateway.exhaust(&mut world, Class::Person);
+    assert!(debt(&world) < borrowed + borrowed / 100);
 }

@@ -3,7 +3,9 @@
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
-use sectionstore_node::{Limit, Month, Rest, Status, Traffic, is_paused, updates_allowed};
+use sectionstore_node::{
+    Limit, Rest, Status, Traffic, all_months, is_paused, this_month, updates_allowed,
+};
 use sectionstore_protocol::Release;
 use sectionstore_protocol::allowance::Level;
 use sectionstore_protocol::node::Standing;
@@ -143,7 +145,7 @@ fn figures(report: &StatusReport) -> Markup {
 }
 
 fn earlier_months(site: &NodeSite) -> Markup {
-    let (all, now) = (Month::all(&site.dir).unwrap_or_default(), Month::now());
+    let (all, now) = (all_months(&site.dir).unwrap_or_default(), this_month());
     let months = Vec::from_iter(all.range(..now).rev().take(12));
     html! {
         @if !months.is_empty() {
