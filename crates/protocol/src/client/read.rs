@@ -219,7 +219,7 @@ impl Read {
             }
             Timer::Nothing => return false,
             _ if cx.op.calls.is_empty() => {}
-            Timer::Answer if !cx.shared.speeds.take_hedge(self.len) => {
+            Timer::Answer if !cx.shared.speeds.take_hedge(cx.shared.now, self.len) => {
                 self.waiting = Timer::LateAnswer;
                 cx.wake_after(cx.shared.speeds.hedge_after() * UNPAID_DELAY);
                 return false;

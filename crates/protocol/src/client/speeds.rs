@@ -74,6 +74,9 @@ const HEDGE_COST: u32 = 5;
 /// more than this many KiB.
 const MAX_CREDIT: u32 = 64 * COUNTED_KIB * HEDGE_COST;
 const COUNTED_KIB: u32 = 256;
+/// While replies wait longer than this in our own queues, no credit is spent. A hedge would join those queues, and make
+/// the next reply late.
+const KNEE: Duration = Duration::from_millis(25);
 /// Without credit for a hedge, a read waits this many times longer and then hedges anyway.
 pub(super) const UNPAID_DELAY: u32 = 3;
 /// The table is swept when it has grown to twice its size after the last sweep, plus this.
@@ -309,7 +312,10 @@ impl Speeds {
     }
 
     /// Whether there is credit to ask for so many `bytes` again, which is then spent.
-    pub fn take_hedge(&mut self, bytes: u32) -> bool {
+    pub fn take_hedge(&mut self, now: Time, bytes: u32) -> bool {
+        if self.delay(now) > KNEE {
+            return false;
+        }
         self.credit
             .checked_sub(HEDGE_COST * counted(bytes))
             .map(|left| self.credit = left)

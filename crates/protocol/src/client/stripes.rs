@@ -417,7 +417,7 @@ impl Stripes {
             return None;
         }
         let bytes = missing.len() as u32 * LEAF_BYTES;
-        let paid = cx.shared.speeds.take_hedge(bytes).then_some(bytes);
+        let paid = cx.shared.speeds.take_hedge(now, bytes).then_some(bytes);
         if paid.is_none() && waited < patience * UNPAID_DELAY {
             return None;
         }

@@ -78,6 +78,18 @@ fn under_faults_the_slowest_reads_are_near_the_links_limit() {
 }
 
 #[test]
+fn hedges_do_not_multiply_at_the_clients_capacity_and_still_get_past_dark_homes() {
+    // It takes in 50 records a second, and as many are asked for.
+    let overload = |town: &mut Town| {
+        town.capacity = Some(100 * MIB / 1000);
+        darken(town, 10);
+        town.read(&town.chunks_with(1), 150, 20)
+    };
+    let figures = measure(warm, overload);
+    assert!(figures.hedges <= 55 && figures.sent <= 103 && figures.p99 <= 1000, "{figures:?}");
+}
+
+#[test]
 fn a_new_client_soon_reads_fast_and_sooner_if_it_has_greeted_the_homes() {
     let [new, greeted] = [|_: &mut Town| {}, greet].map(|it| measure(it, |town| read(town, 20)));
     assert!(new.p99 <= 400 && new.sent <= 115, "{new:?}");
