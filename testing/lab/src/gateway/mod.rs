@@ -175,6 +175,17 @@ impl Gateway {
         RUNTIME.block_on(reads.buffer_unordered(PARALLEL.0).filter_map(async |r| r.err()).collect())
     }
 
+    /// All that is at `path`.
+    pub(crate) fn download(&self, path: &str) -> Result<Bytes, Failure> {
+        RUNTIME.block_on(async {
+            let response =
+                self.send(Request::get(format!("{}{path}", self.url)), Bytes::new()).await?;
+            let (status, body) = (response.status(), response.into_body().collect().await);
+            let body = body.map_err(miss)?.to_bytes();
+            if status.is_success() { Ok(body) } else { Err(Failure::Miss(format!("{status}"))) }
+        })
+    }
+
     /// Uploads files that are not made from seeds. Only Sectionstore's own routes are spoken.
     pub(crate) fn save_bytes(&self, files: Vec<Bytes>) -> Result<(), Failure> {
         let save = async |bytes| {

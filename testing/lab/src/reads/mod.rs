@@ -7,6 +7,7 @@ mod allowances;
 mod blackout;
 mod cores;
 mod first;
+mod mirror;
 mod people;
 mod publish;
 mod row;
@@ -37,9 +38,9 @@ const FOLDER: &str = "SECTIONSTORE_LAB_FOLDER";
 #[derive(Clone, Debug, clap::Args)]
 pub struct Reads {
     /// Each as KIND[,OPTION[=VALUE]]..., such as faults,rate=48,seconds=220,skew=0.9. The kinds are calm, ranges,
-    /// faults, storm, publish, new, restarted, idle, first, capacity, people, small, crawler, crowd and blackout.
+    /// faults, storm, publish, new, restarted, idle, first, capacity, people, mirror, small, crawler, crowd and blackout.
     /// The options are rate, seconds, skew, warm, cores, hour, times and routers; way and pace for publish; pause for idle and first;
-    /// gateways for first; crawl, addresses, small and die for people; and dark, over and after for blackout
+    /// gateways for first; offer, crawl, addresses, small and die for people; and dark, over and after for blackout
     #[arg(default_values = ALL)]
     rows: Vec<Row>,
     /// A sectionstore binary, and after spaces any options for its `dev`. Several take turns [default: --binary]

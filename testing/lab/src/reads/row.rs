@@ -12,7 +12,7 @@ use super::people::Crawl;
 use super::publish::Publishing;
 use super::stage::{RECORD_BYTES, Stage};
 use super::tally::{Tally, finish};
-use super::{blackout, first};
+use super::{blackout, first, mirror};
 use crate::faults::timeline::Phase;
 use crate::gateway::GatewayProcess;
 use crate::{Gateway, Load, Record, Victims, Workload};
@@ -57,6 +57,7 @@ pub enum Kind {
     First,
     Capacity,
     People,
+    Mirror,
     Small,
     Crawler,
     Crowd,
@@ -115,10 +116,12 @@ impl FromStr for Row {
 
 impl Row {
     pub fn length(&self) -> Duration {
-        let is_short =
-            [Kind::New, Kind::Restarted, Kind::Idle, Kind::Capacity, Kind::Small, Kind::Crawler]
-                .contains(&self.kind);
-        Duration::from_secs(self.seconds.unwrap_or(if is_short { 10 } else { 60 }))
+        Duration::from_secs(self.seconds.unwrap_or(match self.kind {
+            Kind::New | Kind::Restarted | Kind::Idle | Kind::Small | Kind::Crawler => 10,
+            // A step's p99 must not rest on a handful of reads.
+            Kind::Capacity | Kind::Mirror => 30,
+            _ => 60,
+        }))
     }
 
     /// Whether it leaves the network unfit for another row.
@@ -203,6 +206,7 @@ impl Row {
             Kind::Publish => self.publishing.play(stage, (gateway, load), self.length(), tally),
             Kind::Blackout => blackout::play(self, stage, gateway, tally, seed),
             Kind::People => self.crawl.play(self, stage, gateway, tally, seed),
+            Kind::Mirror => mirror::play(self, stage, gateway, tally),
             Kind::Capacity => self.climb(stage, gateway, tally, seed),
             _ => tally.watch(stage, gateway, load, || self.wait()),
         }
@@ -323,8 +327,15 @@ mod tests {
 
     #[test]
     fn a_mistyped_row_is_refused() {
-        for text in ["", "clam", "calm,rat=3", "calm,rate=0", "blackout,dark=100", "people,die=20"]
-        {
+        for text in [
+            "",
+            "clam",
+            "calm,rat=3",
+            "calm,rate=0",
+            "blackout,dark=100",
+            "people,die=20",
+            "people,crawl=0x",
+        ] {
             assert!(text.parse::<Row>().is_err(), "{text}");
         }
     }

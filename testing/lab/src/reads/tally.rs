@@ -112,6 +112,10 @@ impl Tally {
         self.traces.len()
     }
 
+    pub fn served(&self) -> usize {
+        self.traces.iter().filter(|trace| trace.failure.is_none()).count()
+    }
+
     /// Notes a figure that only some rows have. Of several, the greatest is kept.
     pub fn worst(&mut self, name: &'static str, value: f64) {
         self.notes.entry(name).and_modify(|most| *most = most.max(value)).or_insert(value);
