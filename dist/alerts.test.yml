@@ -53,6 +53,18 @@ tests:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: a answers over 1% of reads with 503.}
 
+  - name: a short crawl is no alert, and one that lasts is
+    interval: 1m
+    input_series:
+      - {series: 'sectionstore_held_back_addresses{instance="a"}', values: 64x400}
+    alert_rule_test:
+      - {eval_time: 300m, alertname: SectionstoreHoldingBack}
+      - eval_time: 380m
+        alertname: SectionstoreHoldingBack
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: a has held heavy readers back for six hours. Its log names them.}
+
   - name: failing reads of a named collection count too
     interval: 1m
     input_series:

@@ -73,6 +73,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} answers over 1% of reads with 503."
 
+      - alert: SectionstoreHoldingBack
+        expr: sectionstore_held_back_addresses > 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has held heavy readers back for six hours. Its log names them."
+
       - alert: SectionstoreDenyListFaulty
         expr: sectionstore_deny_list_mistakes > 0
         labels: {severity: warning}

@@ -159,6 +159,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [checkpoint-fallbacks.md](checkpoint-fallbacks.md) | One section holds up no checkpoint. |
 | [history-window.md](history-window.md) | How much history a node keeps when a name is busy. |
 | [intake.md](intake.md) | A congestion window for a gateway, and fewer hedges. |
+| [people-first.md](people-first.md) | One gate that refuses a gateway's heaviest readers, and no hedges past the knee. |
 | [measurements.md](measurements.md) | The runs that the page on performance showed up to 0.3.0. |
 | [before-the-release.md](before-the-release.md) | The figures that the manual showed between 0.3.0 and 0.4.0. |
 | [release-timings.md](release-timings.md) | Timing 0.4.0 beside earlier releases and Kubo, with every run. |

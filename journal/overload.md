@@ -59,7 +59,7 @@ were read again. None of them had to be fetched, in all six runs. [gateway.md](g
 
 ## The exact rules and bounds
 
-These hold in 0.4.0. [docs/http.md](../docs/http.md) has what users need of them.
+These held in 0.4.0 and 0.5.0, and [one gate](people-first.md) has replaced them. [docs/http.md](../docs/http.md) has what users need of them.
 
 The gateway begins at most 4 MiB at a time for each node
 of the network, and other reads queue. A fetch gives up its turn after 2 s. **It is at its capacity** while a request has waited half a

@@ -34,9 +34,9 @@ def blackouts(judge: 'Judge') -> None:
 def listings(judge: 'Judge') -> None:
     for e in judge.of['listing']:
         right = sorted([path, size] for path, (_, size) in e['files'].items())
-        judge.check('B3 D34 a listing is right', e['status'] in (0, 200, 503) and e['entries'] in (None, right), e, f"{e['status']} {e['entries']}")
+        judge.check('B3 D34 a listing is right', e['status'] in (0, 200, 429, 503) and e['entries'] in (None, right), e, f"{e['status']} {e['entries']}")
     for e in judge.of['not there']:
-        judge.check('D33 a path or a range that is not there is called so', e['status'] in (0, 503, e['due']), e, f"{e['status']} for {e['due']}")
+        judge.check('D33 a path or a range that is not there is called so', e['status'] in (0, 429, 503, e['due']), e, f"{e['status']} for {e['due']}")
     for r in judge.of['read']:
         if r['span'] and r['status'] in (200, 206) and 'range' in r:
             (first, last), size = r['span'].split('-'), r['file'][1]

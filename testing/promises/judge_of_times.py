@@ -9,7 +9,7 @@ if TYPE_CHECKING:
 ARRIVAL = 5  # For an answer to reach a recorder that shares its cores with the nodes.
 READ, WRITE = 20, 60
 READS_RESUME, WRITES_RESUME = 60, 120
-FAILURES = (0, -1, 503)
+FAILURES = (0, -1, 429, 503)
 
 
 def reads(judge: 'Judge') -> list[Event]:

@@ -512,7 +512,7 @@ def greedy(net):
         net.command('owner', 'node', 'limit', 'monthly-traffic', '20GB', '--dir', node.dir)
     slow_links(net, 'unlimited')
     with greed() as answers:
-        if not net.wait(lambda: answers[-40:].count(503) > 30, 90):
+        if not net.wait(lambda: sum(status in (429, 503) for status in answers[-40:]) > 30, 90):
             raise SetupFailed('the greedy one has not used up its share')
         others()
     for node in net.up():

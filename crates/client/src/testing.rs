@@ -34,6 +34,10 @@ pub struct State {
     pub taken_down: BTreeSet<Address>,
     /// A section, one of four, in which writes wait for a minute and then fail with this error.
     pub stalled: Option<(Prefix, WriteError)>,
+    /// While this is set, the allowances have nothing for bulk reads.
+    pub bulk_wait: Option<Duration>,
+    /// Whether the reader has heard of that only from such reads.
+    pub hides_bulk_wait: bool,
     /// How long each read and write takes.
     pub delay: Duration,
     /// The reads that were begun.
@@ -208,6 +212,27 @@ impl ChunkSource for Memory {
             state.read_bytes += bytes.len();
             Ok(bytes)
         })
+    }
+
+    fn read_as(
+        &self,
+        class: crate::Class,
+        address: Address,
+        range: Option<Range<u32>>,
+        len: u32,
+    ) -> BoxFuture<'_, Result<Bytes, Error>> {
+        let wait = self.state().bulk_wait.filter(|_| class == crate::Class::Bulk);
+        let Some(wait) = wait else { return self.read(address, range, len) };
+        Box::pin(async move {
+            self.round_trip().await;
+            Err(Error::Allowance { wait })
+        })
+    }
+
+    fn traffic_left(&self) -> crate::TrafficLeft {
+        let state = self.state();
+        let bulk_wait = state.bulk_wait.filter(|_| !state.hides_bulk_wait);
+        crate::TrafficLeft { bulk_wait, ..Default::default() }
     }
 
     fn taken_down(&self) -> BoxFuture<'_, Result<crate::IsTakenDown, Error>> {

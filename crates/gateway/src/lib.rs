@@ -5,10 +5,10 @@
 //!
 //! Its memory is the cache, the buffers of [`Config::buffer_mib`] and a little for each
 //! connection. A request reserves the little that it needs to finish before it fetches anything, and
-//! borrows what it reads ahead. It is refused with 503 if there is not even that little, or if it
-//! would have to queue for the network when that queue is too long.
+//! borrows what it reads ahead. It is refused with 503 if there is not even that little. While the
+//! network's queue is too long, the heaviest readers get 429, and people get 503 only if they alone are too many.
 
-mod backlog;
+mod admission;
 mod budget;
 mod cache;
 mod conditions;

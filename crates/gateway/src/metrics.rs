@@ -13,6 +13,7 @@ use prometheus_client::registry::{Metric, Registry};
 use sectionstore_client::{Stats, TrafficLeft};
 use sectionstore_protocol::Release;
 
+use crate::admission::{Figures, Refusal, Shortage};
 use crate::health::{NetworkHealth, SectionCondition};
 use crate::panics;
 use crate::waits::RecentWaits;
@@ -29,6 +30,9 @@ struct ResponseLabels {
 pub(crate) struct Metrics {
     requests: Family<ResponseLabels, Counter>,
     waits: Family<ResponseLabels, Histogram>,
+    refusals: Family<[(&'static str, &'static str); 2], Counter>,
+    held_back: Gauge,
+    queued_bytes: Gauge,
     pub served_bytes: Counter,
     pub fetched_bytes: Counter,
     pub uploaded_bytes: Counter,
@@ -66,6 +70,9 @@ impl Metrics {
             reads,
             recent_reads: RecentWaits::default(),
             requests: add(r, "requests", "Requests answered"),
+            refusals: add(r, "refusals", "Reads refused, by whose they were and what was short"),
+            held_back: add(r, "held_back_addresses", "Heavy readers refused in the last minute"),
+            queued_bytes: add(r, "queued_bytes", "Bytes of reads that wait for their turn"),
             served_bytes: add(r, "served_bytes", "Bytes of files and listings sent"),
             fetched_bytes: add(r, "fetched_bytes", "Verified bytes read from the network"),
             uploaded_bytes: add(r, "uploaded_bytes", "Bytes of acknowledged uploads"),
@@ -92,6 +99,22 @@ impl Metrics {
         let answer = ResponseLabels { route: route.to_owned(), status: status.as_u16() };
         self.requests.get_or_create(&answer).inc();
         self.waits.get_or_create(&answer).observe(wait.as_secs_f64());
+    }
+
+    pub fn observe_refusal(&self, refusal: Refusal) {
+        let shortage = match refusal.shortage {
+            Shortage::Gateway => "gateway",
+            Shortage::Memory => "memory",
+            Shortage::Nodes => "nodes",
+            Shortage::Allowances => "allowances",
+        };
+        let reader = if refusal.is_heavy { "heavy" } else { "person" };
+        self.refusals.get_or_create(&[("reader", reader), ("short", shortage)]).inc();
+    }
+
+    pub fn note_gate(&self, figures: &Figures) {
+        self.held_back.set(figures.held_back as i64);
+        self.queued_bytes.set(figures.queued_bytes as i64);
     }
 
     /// None is a read that has failed.

@@ -9,6 +9,7 @@ use maud::html;
 use sectionstore_client::{BadReference, Error, Reference};
 use sectionstore_protocol::client::WriteError;
 
+use crate::admission::Refusal;
 use crate::html;
 use crate::proxy::url;
 
@@ -17,8 +18,8 @@ const LINE_BYTES: usize = 4096;
 /// It goes in the status line too, as rclone shows nothing else of an answer.
 const NOT_FOR_RCLONE: &str = "rclone's :http: can lose files without a word. Mirror through S3, with keys from \
     the archive's `sectionstore s3-keys --read-only`, or with `sectionstore get NAME --mirror DIR`";
-/// Seconds. Overload and handovers both pass in about this time.
-const RETRY_AFTER: HeaderValue = HeaderValue::from_static("2");
+/// Seconds, where the cause does not tell. A handover passes in about this time.
+const RETRY_AFTER: u64 = 2;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Problem {
@@ -60,6 +61,8 @@ pub(crate) enum Problem {
     Denied,
     #[error("this gateway takes no uploads")]
     ReadOnly,
+    #[error(transparent)]
+    Refused(#[from] Refusal),
     #[error("the gateway is at its capacity: try again shortly")]
     Busy,
     #[error("unavailable: the network did not answer in time; try again later")]
@@ -79,6 +82,15 @@ pub(crate) enum Problem {
 }
 
 impl Problem {
+    /// In seconds, if waiting may mend it.
+    pub fn retry_after(&self) -> Option<u64> {
+        match self {
+            Self::Refused(refusal) => Some(refusal.seconds()),
+            Self::Client(Error::Allowance { wait }) => Some(wait.as_secs() + 1),
+            _ => (self.status() == StatusCode::SERVICE_UNAVAILABLE).then_some(RETRY_AFTER),
+        }
+    }
+
     pub fn status(&self) -> StatusCode {
         match self {
             Self::Link(_)
@@ -109,9 +121,13 @@ impl Problem {
             Self::ReadOnly | Self::Client(Error::NotSaved(WriteError::Chunk(_))) => {
                 StatusCode::FORBIDDEN
             }
-            Self::Client(_) | Self::Busy | Self::Late | Self::Index | Self::CutOff => {
-                StatusCode::SERVICE_UNAVAILABLE
-            }
+            Self::Refused(Refusal { is_heavy: true, .. }) => StatusCode::TOO_MANY_REQUESTS,
+            Self::Client(_)
+            | Self::Refused(_)
+            | Self::Busy
+            | Self::Late
+            | Self::Index
+            | Self::CutOff => StatusCode::SERVICE_UNAVAILABLE,
         }
     }
 }
@@ -124,8 +140,7 @@ impl IntoResponse for Problem {
             Self::Token => Some([(header::WWW_AUTHENTICATE, "Bearer".to_owned())]),
             _ => None,
         };
-        let retry = (status == StatusCode::SERVICE_UNAVAILABLE)
-            .then_some([(header::RETRY_AFTER, RETRY_AFTER)]);
+        let retry = self.retry_after().map(|seconds| [(header::RETRY_AFTER, seconds)]);
         // What is not found now may be saved a moment later.
         let uncached = [(header::CACHE_CONTROL, "no-store")];
         let reason = matches!(self, Self::Rclone)
@@ -151,6 +166,10 @@ pub(crate) async fn as_page(refusal: Response, request: &HeaderMap, title: &str)
             "There is nothing at this address",
             "The record may have another name, or lie in another folder.",
         ),
+        429 => (
+            "Please wait a little",
+            "The archive is busy, and a lot has lately been read from your address. Large downloads wait until there is room.",
+        ),
         451 => (
             "This record has been taken down",
             "The archive no longer shows it. Its staff can tell you why.",
@@ -165,7 +184,7 @@ pub(crate) async fn as_page(refusal: Response, request: &HeaderMap, title: &str)
         h1 { (subject) }
         div .introduction { p { (advice) } }
         div .buttons {
-            @if parts.status.is_server_error() { a .button href="" { "Try again" } }
+            @if parts.headers.contains_key(header::RETRY_AFTER) || parts.status.is_server_error() { a .button href="" { "Try again" } }
             @if let Some(Nearest(folder)) = parts.extensions.get() {
                 @let name = folder.path.rsplit('/').next().filter(|name| !name.is_empty());
                 a .button href={ (url(&folder.url())) "/" } {

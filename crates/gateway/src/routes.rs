@@ -47,8 +47,9 @@ fn cors() -> CorsLayer {
 }
 
 async fn report(
-    State(Shared { monitor, budget, metrics, .. }): State<Shared>,
+    State(Shared { monitor, budget, gate, metrics, .. }): State<Shared>,
 ) -> impl IntoResponse {
+    metrics.note_gate(&gate.figures());
     let traffic = (monitor.traffic(), monitor.client.traffic_left());
     let text = metrics.encode(&monitor.scrape(), traffic, budget.leased_bytes());
     ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text)

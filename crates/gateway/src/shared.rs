@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicBool;
 
 use sectionstore_client::{ChunkSource, Client, Reader};
 
+use crate::admission::{Background, Gate};
 use crate::budget::Budget;
 use crate::cache::Cache;
 use crate::config::Config;
@@ -27,6 +28,7 @@ pub(crate) struct Shared {
     pub names: Arc<Names>,
     pub search: Arc<Search>,
     pub budget: Arc<Budget>,
+    pub gate: Arc<Gate>,
     pub monitor: Arc<Monitor>,
     pub metrics: Arc<Metrics>,
     /// Whether the network has lately answered.
@@ -39,15 +41,25 @@ impl Shared {
     pub fn new(source: Arc<dyn ChunkSource>, client: Client, config: &Config) -> Self {
         let (budget, metrics) =
             (Arc::new(Budget::new(config.buffer_mib)), Arc::new(Metrics::new()));
-        let cache = Arc::new(Cache::new(source.clone(), config, budget.clone(), metrics.clone()));
+        let gate = Arc::new(Gate::new(source.clone(), budget.clone(), metrics.clone()));
+        let cache = Arc::new(Cache::new(source, config, gate.clone(), metrics.clone()));
         let (deny, collection) = (config.deny.clone(), config.collection.clone());
         let reader = Reader::new(cache.clone());
         let names = Arc::new(Names::new(client.clone(), reader, collection));
         let read_ahead = (config.cache_mib > 0).then(|| {
-            ReadAhead::new(cache.clone(), deny.clone(), budget.clone(), names.watch()).into()
+            ReadAhead::new(
+                cache.clone(),
+                deny.clone(),
+                (budget.clone(), gate.clone()),
+                names.watch(),
+            )
+            .into()
         });
-        let (network, uncached) = (client.network().id(), Reader::new(source));
-        let search = Search::new(uncached, network, names.clone(), budget.clone(), config).into();
+        let (network, uncached) =
+            (client.network().id(), Reader::new(Arc::new(Background(gate.clone()))));
+        let search =
+            Search::new(uncached, network, names.clone(), (budget.clone(), gate.clone()), config)
+                .into();
         let monitor = Arc::new(Monitor::new(client));
         let sorted_bytes = (config.cache_mib as u64).saturating_mul(1 << 20) / 4;
         Self {
@@ -59,6 +71,7 @@ impl Shared {
             names,
             search,
             budget,
+            gate,
             monitor,
             metrics,
             title: config.title.as_str().into(),

@@ -58,7 +58,8 @@ impl ChunkSource for Files {
                 return Err(Error::Unavailable(address));
             }
             tiers.allowances.files.spend(len.into());
-            let (fetch, _seat) = self.0.join(&key, len, FetchCause::ReadAhead);
+            let (fetch, _seat) =
+                self.0.join(&key, len, FetchCause::ReadAhead, tiers.gate.ask_in_background(len));
             fetch.await
         })
     }
@@ -132,9 +133,10 @@ impl Cache {
                     if !may_fetch.await {
                         return Err(Error::Unavailable(address));
                     }
-                    tiers.budget.until_quiet().await;
+                    tiers.gate.until_quiet().await;
                 }
-                let (fetch, _seat) = self.join(&key, 0, FetchCause::ReadAhead);
+                let (fetch, _seat) =
+                    self.join(&key, 0, FetchCause::ReadAhead, tiers.gate.ask_in_background(0));
                 let bytes = fetch.await?;
                 bucket.filter(|_| is_far).inspect(|bucket| bucket.spend(bytes.len() as u64));
                 bytes

@@ -4,7 +4,7 @@
 //! Errors are never cached, and "unavailable" is taken only from a fetch that began after the read did.
 //!
 //! A fetch is a task that belongs to none of its readers, so one that stalls or leaves holds up
-//! nobody. It is cancelled when the last has left.
+//! nobody. It is cancelled when the last has left. A read has to pass the [`Gate`] unless the fetch has had its turn already.
 //!
 //! A [`Cache`] is the source for reads that someone waits for. [`background`] has those for reading ahead.
 
@@ -14,38 +14,29 @@ mod chunk_file;
 mod disk;
 mod memory;
 
-use std::cell::Cell;
 use std::collections::HashMap;
-use std::future::poll_fn;
 use std::hash::Hash;
 use std::ops::Range;
-use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::task::Poll;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, UnitWeighter};
-use sectionstore_client::{ChunkSource, Error};
+use sectionstore_client::{ChunkSource, Class, Error};
 use sectionstore_protocol::Address;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::allowance::Allowances;
 use self::disk::DiskCache;
 use self::memory::Memory;
-use crate::backlog::{OWNER, owner};
-use crate::budget::Budget;
+use crate::admission::{Gate, Ticket, Visit};
 use crate::config::Config;
 use crate::metrics::Metrics;
 
 type FetchKey = (Address, ChunkPart);
 type Fetch = Shared<BoxFuture<'static, Result<Bytes, Error>>>;
-
-tokio::task_local! {
-    /// Set by a read that is waiting for the disk, for [`without_network`].
-    static WAITS_FOR_DISK: Cell<bool>;
-}
 
 /// What is asked of a chunk.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -76,8 +67,21 @@ enum FetchCause {
 
 pub(crate) struct Cache {
     tiers: Arc<Tiers>,
-    /// Each with the number of its readers.
-    fetches: Mutex<HashMap<FetchKey, (Fetch, usize)>>,
+    fetches: Mutex<HashMap<FetchKey, SharedFetch>>,
+}
+
+struct SharedFetch {
+    fetch: Fetch,
+    /// That of the reader who began it.
+    ticket: Ticket,
+    has_had_its_turn: Arc<AtomicBool>,
+    readers: usize,
+}
+
+impl SharedFetch {
+    fn is_under_way(&self) -> bool {
+        self.has_had_its_turn.load(Relaxed) && self.fetch.peek().is_none()
+    }
 }
 
 /// Where chunks come from, the nearest first.
@@ -86,7 +90,7 @@ struct Tiers {
     disk: DiskCache,
     network: Arc<dyn ChunkSource>,
     allowances: Allowances,
-    budget: Arc<Budget>,
+    gate: Arc<Gate>,
     metrics: Arc<Metrics>,
 }
 
@@ -94,7 +98,7 @@ impl Cache {
     pub fn new(
         network: Arc<dyn ChunkSource>,
         config: &Config,
-        budget: Arc<Budget>,
+        gate: Arc<Gate>,
         metrics: Arc<Metrics>,
     ) -> Self {
         let bytes = |mib: usize| (mib as u64).saturating_mul(1 << 20);
@@ -102,9 +106,8 @@ impl Cache {
         let is_on = config.cache_mib > 0 && config.disk_cache_mib > 0;
         let dir = config.cache_dir.as_deref().filter(|_| is_on);
         let disk = DiskCache::open(dir, bytes(config.disk_cache_mib), &metrics);
-        budget.note_delay(network.delay());
         let allowances = Allowances::new();
-        let tiers = Arc::new(Tiers { memory, disk, network, allowances, budget, metrics });
+        let tiers = Arc::new(Tiers { memory, disk, network, allowances, gate, metrics });
         Self { tiers, fetches: Mutex::default() }
     }
 
@@ -131,51 +134,78 @@ impl Cache {
     }
 
     async fn fetch_now(&self, key: &FetchKey, len: u32) -> Result<Bytes, Error> {
-        let is_on_disk = self.tiers.disk.has(key);
-        let (mut fetch, seat) = self.join(key, len, FetchCause::Reader);
-        let fetched = poll_fn(|cx| {
-            let poll = fetch.poll_unpin(cx);
-            if is_on_disk && poll.is_pending() {
-                // Outside an overload nobody is looking.
-                WAITS_FOR_DISK.try_with(|waits| waits.set(true)).ok();
-            }
-            poll
-        });
-        match fetched.await {
+        let gate = &self.tiers.gate;
+        let is_under_way = self.fetches().get(key).is_some_and(SharedFetch::is_under_way);
+        let ticket = match is_under_way || self.tiers.disk.has(key) {
+            true => gate.ticket(Visit::current(), len),
+            false => gate.ask(len).await,
+        };
+        let (fetch, seat) = self.join(key, len, FetchCause::Reader, ticket);
+        let fetched = match fetch.await {
             // It may have been saved since that fetch began. The next begins after this read did.
             Err(Error::Unavailable(_)) if seat.came_late => {
-                let (fetch, _seat) = self.join(key, len, FetchCause::Reader);
+                let (fetch, _seat) = self.join(key, len, FetchCause::Reader, ticket);
                 fetch.await
             }
             // A reader who joined a fetch under way is the chunk's second, which keeps it in the
             // cache. Or the fetch was reading ahead, and this shows that it was of use.
             Ok(bytes) if seat.came_late => Ok(self.tiers.take(key).unwrap_or(bytes)),
             fetched => fetched,
+        };
+        match (fetched, ticket.class) {
+            // That fetch may have been bulk, and so might the next that others begin.
+            (Err(Error::Allowance { .. }), Class::Person) if seat.came_late => {
+                self.begin(key, len, FetchCause::Reader, ticket).fetch.await
+            }
+            (Err(Error::Allowance { wait }), Class::Bulk) => {
+                gate.refuse_for_allowances(wait).await;
+                Err(Error::Allowance { wait })
+            }
+            (fetched, _) => fetched,
         }
+    }
+
+    /// Whether a reader with `ticket` should wait for `shared`. A stalled reader must not keep a result alive for those
+    /// who come later, and a person must not stand in a crawler's place in the queue.
+    fn is_of_use(&self, shared: &SharedFetch, ticket: Ticket) -> bool {
+        shared.fetch.peek().is_none()
+            && (shared.has_had_its_turn.load(Relaxed)
+                || !self.tiers.gate.would_overtake(ticket, shared.ticket))
     }
 
     /// The fetch that is under way for `key`, or a new one.
-    fn join(&self, key: &FetchKey, len: u32, cause: FetchCause) -> (Fetch, FetchReader<'_>) {
-        let begin = || {
-            let fetch = self.tiers.clone().fetch(key.clone(), len, cause);
-            let task = AbortOnDropHandle::new(tokio::spawn(OWNER.scope(owner(), fetch)));
-            // It is only cut short while the runtime shuts down.
-            task.map(|ended| ended.unwrap_or(Err(Error::Closed))).boxed().shared()
-        };
+    fn join(
+        &self,
+        key: &FetchKey,
+        len: u32,
+        cause: FetchCause,
+        ticket: Ticket,
+    ) -> (Fetch, FetchReader<'_>) {
         let mut fetches = self.fetches();
-        let (fetch, readers) = fetches.entry(key.clone()).or_insert_with(|| (begin(), 0));
-        let came_late = *readers > 0 && fetch.peek().is_none();
+        let shared =
+            fetches.entry(key.clone()).or_insert_with(|| self.begin(key, len, cause, ticket));
+        let came_late = shared.readers > 0 && self.is_of_use(shared, ticket);
         if came_late {
             self.tiers.metrics.merges.inc();
-        } else if *readers > 0 {
-            // A stalled reader must not keep a result alive for those who come later.
-            *fetch = begin();
+        } else if shared.readers > 0 {
+            *shared =
+                SharedFetch { readers: shared.readers, ..self.begin(key, len, cause, ticket) };
         }
-        *readers += 1;
-        (fetch.clone(), FetchReader { cache: self, key: key.clone(), came_late })
+        shared.readers += 1;
+        (shared.fetch.clone(), FetchReader { cache: self, key: key.clone(), came_late })
     }
 
-    fn fetches(&self) -> MutexGuard<'_, HashMap<FetchKey, (Fetch, usize)>> {
+    fn begin(&self, key: &FetchKey, len: u32, cause: FetchCause, ticket: Ticket) -> SharedFetch {
+        let has_had_its_turn = Arc::<AtomicBool>::default();
+        let fetch =
+            self.tiers.clone().fetch(key.clone(), len, cause, (ticket, has_had_its_turn.clone()));
+        let task = AbortOnDropHandle::new(tokio::spawn(fetch));
+        // It is only cut short while the runtime shuts down.
+        let fetch = task.map(|ended| ended.unwrap_or(Err(Error::Closed))).boxed().shared();
+        SharedFetch { fetch, ticket, has_had_its_turn, readers: 0 }
+    }
+
+    fn fetches(&self) -> MutexGuard<'_, HashMap<FetchKey, SharedFetch>> {
         self.fetches.lock().expect("nothing panics under this lock")
     }
 }
@@ -196,13 +226,14 @@ impl Tiers {
         key: FetchKey,
         len: u32,
         cause: FetchCause,
+        turn: (Ticket, Arc<AtomicBool>),
     ) -> Result<Bytes, Error> {
         // Another fetch may have ended since the reader looked.
         if let Some(bytes) = (cause == FetchCause::Reader).then(|| self.take(&key)).flatten() {
             return Ok(bytes);
         }
         let bytes =
-            self.disk.read_or(&key, cause, self.fetch_from_network(&key, len, cause)).await?;
+            self.disk.read_or(&key, cause, self.fetch_from_network(&key, len, cause, turn)).await?;
         match (key.1.proved_by(&bytes), cause) {
             (ChunkPart::Whole, FetchCause::ReadAhead) => {
                 self.memory.keep_read_ahead(key.0, bytes.clone())
@@ -218,18 +249,22 @@ impl Tiers {
         key: &FetchKey,
         len: u32,
         cause: FetchCause,
+        (ticket, has_had_its_turn): (Ticket, Arc<AtomicBool>),
     ) -> Result<Bytes, Error> {
+        let class = ticket.class;
         let read = async {
+            has_had_its_turn.store(true, Relaxed);
             self.metrics.misses.inc();
             match key.clone() {
-                (address, ChunkPart::Whole) => self.network.read(address, None, len),
-                (address, ChunkPart::Range(range)) => self.network.read(address, Some(range), len),
-                (address, ChunkPart::Manifest) => self.network.read_manifest(address),
+                (address, ChunkPart::Whole) => self.network.read_as(class, address, None, len),
+                (address, ChunkPart::Range(range)) => {
+                    self.network.read_as(class, address, Some(range), len)
+                }
+                (address, ChunkPart::Manifest) => self.network.read_manifest_as(class, address),
             }
             .await
         };
-        let read = read.inspect(|_| self.budget.note_delay(self.network.delay()));
-        let bytes = self.budget.fetch(len, read).await?;
+        let bytes = self.gate.fetch(ticket, read).await?;
         self.metrics.fetched_bytes.inc_by(bytes.len() as u64);
         match cause {
             FetchCause::Reader => self.allowances.earn(bytes.len() as u64),
@@ -237,25 +272,6 @@ impl Tiers {
         }
         Ok(bytes)
     }
-}
-
-/// Whether this is called within [`without_network`].
-pub(crate) fn is_without_network() -> bool {
-    WAITS_FOR_DISK.try_with(|_| ()).is_ok()
-}
-
-/// Gives `answer` if it waits for nothing but the cache's disk, and none as soon as it does.
-pub(crate) async fn without_network<T>(answer: impl Future<Output = T>) -> Option<T> {
-    // The runtime must not make it yield for having done much, as that would look like a wait.
-    let mut answer = pin!(tokio::task::unconstrained(answer));
-    poll_fn(|cx| {
-        WAITS_FOR_DISK.sync_scope(Cell::new(false), || match answer.as_mut().poll(cx) {
-            Poll::Ready(answer) => Poll::Ready(Some(answer)),
-            Poll::Pending if WAITS_FOR_DISK.with(Cell::get) => Poll::Pending,
-            Poll::Pending => Poll::Ready(None),
-        })
-    })
-    .await
 }
 
 /// A table that remembers about the last `items` that were put in it.
@@ -283,7 +299,7 @@ struct FetchReader<'a> {
 impl Drop for FetchReader<'_> {
     fn drop(&mut self) {
         let mut fetches = self.cache.fetches();
-        let (_, readers) = fetches.get_mut(&self.key).expect("a seat keeps its fetch");
+        let readers = &mut fetches.get_mut(&self.key).expect("a seat keeps its fetch").readers;
         *readers -= 1;
         if *readers == 0 {
             fetches.remove(&self.key);

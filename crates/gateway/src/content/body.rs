@@ -11,6 +11,7 @@ use sectionstore_client::Error;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
+use crate::admission::Visit;
 use crate::budget::Lease;
 
 /// Smaller ones would cost fast readers more calls to the kernel. It must be less than the server
@@ -38,20 +39,24 @@ impl<S: Stream<Item = Result<(Bytes, Duration), Error>> + Send + 'static> Paced 
 
 /// Gives `first`, and then the `rest`. The `lease` lasts until the last of them is dropped.
 pub(crate) fn paced(first: Bytes, rest: impl Pieces, lease: Lease) -> impl Paced {
-    stream::try_unfold((Last::None(first), rest, lease), async |(last, mut rest, lease)| {
-        let (bytes, waited) = match last {
-            Last::None(first) => (Some(first), Duration::ZERO),
-            Last::Given(since, dropped) => {
-                let waited = wait_for_reader(since, dropped, &mut rest).await;
-                (rest.next().await?, waited)
-            }
-        };
-        Ok(bytes.map(|bytes| {
-            let (_dropped, dropped) = oneshot::channel();
-            let piece = Bytes::from_owner(BodyPiece { bytes, _lease: lease.clone(), _dropped });
-            ((piece, waited), (Last::Given(Instant::now(), dropped), rest, lease))
-        }))
-    })
+    let visit = Visit::current();
+    stream::try_unfold(
+        (Last::None(first), rest, lease),
+        move |(last, mut rest, lease)| async move {
+            let (bytes, waited) = match last {
+                Last::None(first) => (Some(first), Duration::ZERO),
+                Last::Given(since, dropped) => {
+                    let waited = wait_for_reader(since, dropped, &mut rest).await;
+                    (visit.scope(rest.next()).await?, waited)
+                }
+            };
+            Ok(bytes.map(|bytes| {
+                let (_dropped, dropped) = oneshot::channel();
+                let piece = Bytes::from_owner(BodyPiece { bytes, _lease: lease.clone(), _dropped });
+                ((piece, waited), (Last::Given(Instant::now(), dropped), rest, lease))
+            }))
+        },
+    )
 }
 
 /// Tells `sender` once `pieces` have given so many `bytes`. The server does not ask for their end.

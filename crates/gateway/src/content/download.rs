@@ -21,13 +21,11 @@ use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, MaybeDone, maybe_done};
 use sectionstore_client::{Error, FileLink, Link, Span};
 use sectionstore_protocol::Address;
-use sectionstore_protocol::io::Source;
 use tokio::time::timeout;
 
 use super::body::{PIECE_BYTES, Pieces};
-use crate::backlog::{OWNER, Stage};
+use crate::admission::Visit;
 use crate::budget::{Budget, Loan};
-use crate::cache::is_without_network;
 use crate::deny::Admitted;
 
 /// What a slow reader's file is fetched in: 0.6 s at 0.9 Mbit/s. Blocks start at multiples of this,
@@ -54,7 +52,6 @@ const FAR_TIME: Duration = Duration::from_millis(500);
 pub(crate) struct Download {
     admitted: Admitted,
     budget: Arc<Budget>,
-    source: Source,
     file: FileLink,
     /// What has been asked for.
     range: Range<u64>,
@@ -84,17 +81,9 @@ struct RangeFetch {
 }
 
 impl Download {
-    pub fn new(
-        admitted: Admitted,
-        budget: Arc<Budget>,
-        source: Source,
-        file: FileLink,
-        range: Range<u64>,
-    ) -> Self {
-        // The cache has a block if it has the whole chunk. A request that has been let in must not go by blocks in
-        // an overload, as they cost more calls and round trips.
+    pub fn new(admitted: Admitted, budget: Arc<Budget>, file: FileLink, range: Range<u64>) -> Self {
         Self {
-            window_bytes: if is_without_network() { 0 } else { WINDOW_BYTES },
+            window_bytes: WINDOW_BYTES,
             at: range.start,
             spans: Vec::new(),
             last: None,
@@ -103,7 +92,6 @@ impl Download {
             patience: None,
             admitted,
             budget,
-            source,
             file,
             range,
         }
@@ -183,14 +171,11 @@ impl Download {
     fn fetch(&self, span: Span, range: Range<u64>, loan: Option<Loan>) -> RangeFetch {
         let (reader, wanted) = (self.admitted.reader.clone(), range.clone());
         let mut bytes = maybe_done(async move { reader.data(&span, &wanted).await }.boxed());
-        let stage = match self.fetches.len() {
-            _ if self.at > self.range.start => Some(Stage::Body),
-            0 => None,
-            1 => Some(Stage::FirstAheadOfHeaders),
-            _ => Some(Stage::FurtherAheadOfHeaders),
-        };
         // The first poll starts the cache's task, which then needs no more.
-        OWNER.sync_scope(stage.map(|stage| (self.source, stage)), || (&mut bytes).now_or_never());
+        let opens_by_blocks = loan.is_none() && range.start == self.range.start;
+        let stands_for =
+            if opens_by_blocks { WINDOW_BYTES.min(self.range.end - range.start) } else { 0 };
+        Visit::opening(stands_for as usize, || (&mut bytes).now_or_never());
         RangeFetch { span, range, bytes, loan, began: self.waited }
     }
 

@@ -7,7 +7,6 @@ mod body;
 mod browse;
 mod dimensions;
 mod download;
-mod fairness;
 mod inside;
 mod labels;
 mod listing;
@@ -45,8 +44,6 @@ use self::browse::PageQuery;
 pub(crate) use self::browse::SortedFolders;
 use self::dimensions::Sizes;
 use self::download::{Download, WINDOW_BYTES};
-use self::fairness::Fairness;
-pub(crate) use self::fairness::LEAST_GREEDY;
 use self::labels::Labels;
 use self::listing::{Listing, ListingFormat};
 use self::media::SNIFF_BYTES;
@@ -54,6 +51,7 @@ use self::misses::Misses;
 pub(crate) use self::plain::stream;
 use self::popularity::Popularity;
 use self::replaced::Replacements;
+use crate::admission::Visit;
 use crate::conditions::{Validators, Verdict, unbound_range};
 use crate::deny::{Admitted, unless_withdrawn};
 use crate::gzip::{self, Gzip};
@@ -92,7 +90,6 @@ const IMMUTABLE_LISTING: &str = "private, max-age=31536000, immutable";
 struct Content {
     shared: Shared,
     reader: Reader,
-    fairness: Fairness,
     labels: Labels,
     sizes: Sizes,
     misses: Arc<Misses>,
@@ -114,7 +111,6 @@ pub(crate) fn router(shared: &Shared, collection: Option<Root>) -> Router {
     router.with_state(Arc::new(Content {
         shared: shared.clone(),
         reader,
-        fairness: Fairness::default(),
         labels: Labels::new(),
         sizes: Sizes::new(),
         misses: Arc::new(Misses::new()),
@@ -128,23 +124,17 @@ async fn respond(
     Path(path): Path<String>,
     request: Parts,
 ) -> Result<Response, Problem> {
-    let Shared { budget, metrics, .. } = &content.shared;
     let asked = (&path, request.uri.query(), request.headers.get(header::RANGE), &request.method);
     let is_popular = content.popularity.note_asked(asked);
-    let answer = content.fairness.wait(
-        source(&request),
-        is_popular,
-        budget,
-        content.answer(&path, &request),
-    );
-    let answer = timeout(HEADERS_WITHIN, answer).await.unwrap_or(Some(Err(Problem::Late)));
-    let answer = answer.unwrap_or(Err(Problem::Busy));
+    let visit = if is_popular { Visit::of(&request).admitted() } else { Visit::of(&request) };
+    let answer = timeout(HEADERS_WITHIN, visit.answer(content.answer(&path, &request))).await;
+    let answer = answer.map_or(Err(Problem::Late), |answer| answer?);
     // A 304 can be had for a link that is made up.
     if answer.as_ref().is_ok_and(|response| response.status().is_success()) {
         content.popularity.note_served(asked);
     }
     if answer.as_ref().is_err_and(|problem| problem.status().is_server_error()) {
-        metrics.observe_read(None);
+        content.shared.metrics.observe_read(None);
     }
     answer
 }
@@ -349,7 +339,7 @@ impl Content {
             probed.inspect_err(|error| misses.note(from, error))?;
         }
         let note = move |error: &Error| bare_from.iter().for_each(|from| misses.note(*from, error));
-        let opened = self.open(admitted, (source(request), began), file, path, fetched).await;
+        let opened = self.open(admitted, began, file, path, fetched).await;
         let (mime, first, rest) = opened.inspect_err(&note)?;
         let pieces = body::paced(first, rest, lease).inspect_err(note);
         let pieces = self.timed(pieces, end - start, began);
@@ -379,13 +369,13 @@ impl Content {
     async fn open(
         &self,
         admitted: &Admitted,
-        (source, began): (io::Source, Instant),
+        began: Instant,
         file: &FileLink,
         path: &str,
         range: Range<u64>,
     ) -> Result<(Option<String>, Bytes, Download), Error> {
         let download = |range| {
-            Download::new(admitted.clone(), self.shared.budget.clone(), source, file.clone(), range)
+            Download::new(admitted.clone(), self.shared.budget.clone(), file.clone(), range)
                 .with_patience(HEADERS_WITHIN)
         };
         let begin = async |range| {

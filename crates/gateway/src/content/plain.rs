@@ -4,7 +4,6 @@ use std::ops::Range;
 
 use axum::body::Body;
 use sectionstore_client::FileLink;
-use sectionstore_protocol::io::Source;
 
 use super::body::{Pieces, paced};
 use super::download::Download;
@@ -16,14 +15,12 @@ use crate::shared::Shared;
 pub(crate) async fn stream(
     shared: &Shared,
     admitted: &Admitted,
-    source: Source,
     file: &FileLink,
     range: Range<u64>,
 ) -> Result<Body, Problem> {
     let lease = shared.budget.lease(0).await?;
-    let mut download =
-        Download::new(admitted.clone(), shared.budget.clone(), source, file.clone(), range)
-            .with_patience(super::HEADERS_WITHIN);
+    let mut download = Download::new(admitted.clone(), shared.budget.clone(), file.clone(), range)
+        .with_patience(super::HEADERS_WITHIN);
     let first = download.next().await?.unwrap_or_default();
     Ok(super::counted(&shared.metrics, paced(first, download, lease)))
 }

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 /// A request counts for less by a factor of e after this long, so a count is about a rate a second.
 const DECAY: Duration = Duration::from_secs(1);
 /// The count from which a request is popular. A flood must repeat each request this often to get
-/// past the load shedding.
+/// past admission.
 const POPULAR: f64 = 8.0;
 /// Several seconds of all that a gateway can serve.
 const REQUESTS: usize = 8192;

@@ -28,7 +28,18 @@ use crate::shared::Shared;
 const ASKING_AT_ONCE: usize = 8;
 /// Histories that are kept, each up to a node's page of entries.
 const HISTORIES: usize = 16;
-const ROBOTS: &str = "User-agent: *\nDisallow: /section/\nDisallow: /copies\n";
+/// Each search, filter and ZIP is costly, and has nothing that the records' own pages lack.
+const ROBOTS: &str = "\
+User-agent: *
+Disallow: /section/
+Disallow: /copies
+Disallow: /*?search=
+Disallow: /*&search=
+Disallow: /*?q=
+Disallow: /*&q=
+Disallow: /*?zip
+Disallow: /*&zip
+";
 
 /// What the pages draw on.
 struct Site {

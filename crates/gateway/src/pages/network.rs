@@ -10,6 +10,7 @@ use sectionstore_client::{ChunkSource, TrafficLeft};
 use sectionstore_protocol::Prefix;
 
 use super::{Site, atlas, badge, basis, figure, number, section_link, silent, sum};
+use crate::admission::Figures;
 use crate::health::{NetworkHealth, SectionCondition, SectionHealth, Sum};
 use crate::html::{page, size};
 use crate::proxy::url;
@@ -30,6 +31,7 @@ pub(super) async fn get(State(site): State<Arc<Site>>) -> Response {
             @if let Some(figure) = super::abroad::lacking(&site, &health) { (figure) }
             (traffic(site.shared.monitor.client.traffic_left()))
             (room(&health)) (reads(&site.shared.metrics.recent_reads))
+            (held_back(&site.shared.gate.figures()))
         }
         div #basis data-live { (basis(&health, &health.total)) }
         div #lately data-live { (super::lately::list(&site.shared.monitor.troubles())) }
@@ -146,6 +148,16 @@ fn reads(waits: &RecentWaits) -> Markup {
         at(99),
         format!("of the last {}; median {}", number(sorted.len()), at(50)),
     )
+}
+
+/// The page is public, so only the log has the addresses.
+fn held_back(Figures { held_back, is_overloaded, .. }: &Figures) -> Markup {
+    let remark = match (is_overloaded, held_back) {
+        (true, _) => "heavy readers in the last minute, and people are refused too",
+        (false, 0) => "readers in the last minute",
+        (false, _) => "heavy readers in the last minute, so that people come first",
+    };
+    figure("Held back", number(held_back), remark)
 }
 
 fn legend(health: &NetworkHealth) -> Markup {

@@ -24,6 +24,7 @@ use tokio::time::{Instant, timeout};
 
 pub(crate) use self::folders::Walks;
 use self::order::Orders;
+use crate::admission::Gate;
 use crate::budget::Budget;
 use crate::cache::background::Files;
 use crate::cache::{Cache, latest};
@@ -57,7 +58,7 @@ pub(crate) struct ReadAhead {
     reader: Reader,
     orders: Orders,
     deny: Arc<DenyList>,
-    budget: Arc<Budget>,
+    gate: Arc<Gate>,
     pub walks: Walks,
     /// By the place of the page that would go on with each.
     page_runs: Table<u64, PageRun>,
@@ -96,17 +97,17 @@ impl ReadAhead {
     pub fn new(
         cache: Arc<Cache>,
         deny: Arc<DenyList>,
-        budget: Arc<Budget>,
+        (budget, gate): (Arc<Budget>, Arc<Gate>),
         collection: watch::Receiver<Option<Link>>,
     ) -> Self {
         let files = Arc::new(Files(cache.clone()));
         Self {
-            walks: Walks::new(cache, deny.clone(), budget.clone(), collection),
+            walks: Walks::new(cache, deny.clone(), budget, collection),
             reader: Reader::new(files.clone()).with_decoded_pages(DECODED_PAGES),
             files,
             orders: Orders::new(),
             deny,
-            budget,
+            gate,
             page_runs: latest(REMEMBERED),
             range_runs: latest(REMEMBERED),
             guesses_left: latest(REMEMBERED),
@@ -122,7 +123,7 @@ impl ReadAhead {
         user_agent: &str,
     ) -> Option<oneshot::Sender<()>> {
         let user_agent = user_agent.to_ascii_lowercase();
-        if self.budget.is_overloaded() || CRAWLERS.iter().any(|word| user_agent.contains(word)) {
+        if self.gate.has_queue() || CRAWLERS.iter().any(|word| user_agent.contains(word)) {
             return None;
         }
         let has_path = !read.place.path.is_empty();
@@ -209,7 +210,7 @@ impl ReadAhead {
             let admitted = self.deny.admit(None, place, &self.reader).await.ok()?;
             let Link::File(file) = &admitted.link else { return None };
             let spans = admitted.reader.spans(file, range).await.ok()?;
-            self.budget.until_quiet().await;
+            self.gate.until_quiet().await;
             Some((admitted.reader, spans))
         };
         let (reader, spans) = timeout(WORTHWHILE_FOR, prepare).await.ok()??;

@@ -20,6 +20,7 @@ use super::api::READ_WITHIN;
 use super::multipart::READ_AT_ONCE;
 use super::object::Record;
 use super::refusal::Answer;
+use crate::admission::Visit;
 use crate::problem::Problem;
 
 /// The files whose MD5 is remembered: about 25 MB.
@@ -68,7 +69,7 @@ impl Store {
                 let reader = reader.clone().with_window(window);
                 let deadline = Instant::now() + READ_WITHIN;
                 // It outlasts a request that runs out of time, so that the next one finds the result.
-                let work = tokio::spawn(async move {
+                let work = tokio::spawn(Visit::current().scope(async move {
                     let read = async {
                         let turn =
                             store.digests.large.acquire_many((file.bytes() > LARGE_BYTES).into());
@@ -80,7 +81,7 @@ impl Store {
                         Answer::Ok(md5.finalize().into())
                     };
                     store.digests.known.get_or_insert_async(&id, read).await
-                });
+                }));
                 work.await.map_err(|_| Error::Closed)??
             }
             _ => return Ok(None),

@@ -57,12 +57,14 @@ use tokio::time::timeout;
 
 use self::commit::Writer;
 use self::dates::Calendar;
-use self::refusal::{Answer, refuse};
+use self::refusal::{Answer, Refusal, refuse};
 pub use self::restored::note_restore;
 use self::wire::{MOST_XML_BYTES, Wire};
+use crate::admission::Visit;
 use crate::budget::Budget;
 use crate::config::Config;
 use crate::content::DECODED_PAGES;
+use crate::problem::Problem;
 use crate::shared::Shared;
 
 /// What a gateway needs to serve S3.
@@ -236,8 +238,17 @@ async fn dispatch(
                 Method::POST => screen::has(&request.uri, "uploadId="),
                 _ => false,
             };
+            let reader =
+                matches!(request.method, Method::GET | Method::HEAD).then(|| Visit::of(&request));
             let work = Box::pin(call(service, Wire::new(&request, body), request));
-            if may_take_long { answer::keeping_alive(work).await } else { work.await }
+            match reader {
+                Some(visit) => visit.answer(work).await.unwrap_or_else(|refusal| {
+                    let slow_down = Refusal::from(Problem::from(refusal));
+                    ([(header::RETRY_AFTER, refusal.seconds())], slow_down).into_response()
+                }),
+                None if may_take_long => answer::keeping_alive(work).await,
+                None => work.await,
+            }
         }
         Err(refusal) => refusal.into_response(),
     };

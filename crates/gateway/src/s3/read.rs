@@ -7,7 +7,6 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, Uri, he
 use s3s::dto::{GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput};
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Response, S3Result};
 use sectionstore_client::Link;
-use sectionstore_protocol::io::Source;
 
 use super::Store;
 use super::checksum::Checksum;
@@ -83,10 +82,9 @@ impl Store {
         only_newest(version_id.as_deref())?;
         let Found { admitted, record, range, content_range, headers } =
             self.find((bucket, key), *part_number, &request).await?;
-        let source = request.extensions.get().copied().unwrap_or(Source::of(None));
         let body = match &admitted.link {
             Link::File(file) => {
-                let body = content::stream(&self.shared, &admitted, source, file, range.clone());
+                let body = content::stream(&self.shared, &admitted, file, range.clone());
                 body.await.map_err(Refusal::from)?
             }
             Link::Folder(_) => Body::empty(),

@@ -72,7 +72,11 @@ impl From<Problem> for Refusal {
                 return refuse!(AccessDenied, "{problem}");
             }
             (Problem::Client(Error::NoSuchName(_)), _) => S3ErrorCode::NoSuchBucket,
-            (Problem::Busy, _) => S3ErrorCode::SlowDown,
+            // S3's programs know this code by the status 503.
+            (Problem::Busy | Problem::Refused(_) | Problem::Client(Error::Allowance { .. }), _) => {
+                let status = Some(StatusCode::SERVICE_UNAVAILABLE);
+                return Self { code: S3ErrorCode::SlowDown, status, message: problem.to_string() };
+            }
             (_, 404) => S3ErrorCode::NoSuchKey,
             (_, 403 | 451) => S3ErrorCode::AccessDenied,
             (_, 503) => S3ErrorCode::ServiceUnavailable,

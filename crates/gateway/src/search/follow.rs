@@ -15,6 +15,7 @@ use super::home::Home;
 use super::index::{Change, Index, Item, State, View};
 use super::text::Format;
 use super::{Unsearched, blocking, in_background};
+use crate::admission::Gate;
 use crate::budget::Budget;
 use crate::content::media::{self, SNIFF_BYTES};
 use crate::deny::DenyList;
@@ -43,6 +44,7 @@ pub(super) struct Feed {
     unfiltered: Reader,
     pub deny: Arc<DenyList>,
     budget: Arc<Budget>,
+    gate: Arc<Gate>,
     /// Bounds the memory of all indexing.
     batches: Semaphore,
     paced_until: tokio::sync::Mutex<Instant>,
@@ -160,7 +162,11 @@ fn after_failure(cause: &Error) -> State {
 }
 
 impl Feed {
-    pub fn new(reader: Reader, deny: Arc<DenyList>, budget: Arc<Budget>) -> Self {
+    pub fn new(
+        reader: Reader,
+        deny: Arc<DenyList>,
+        (budget, gate): (Arc<Budget>, Arc<Gate>),
+    ) -> Self {
         let (list, unfiltered) = (deny.clone(), reader.clone());
         let reader = reader.with_filter(move |chunk| list.check_withdrawn(chunk));
         Self {
@@ -168,6 +174,7 @@ impl Feed {
             unfiltered,
             deny,
             budget,
+            gate,
             batches: Semaphore::new(2),
             paced_until: Instant::now().into(),
         }
@@ -176,7 +183,7 @@ impl Feed {
     /// A burst of reads would stand before a reader's in every queue.
     async fn give_way(&self) {
         let mut paced_until = self.paced_until.lock().await;
-        self.budget.until_quiet().await;
+        self.gate.until_quiet().await;
         if self.budget.leased_bytes() > 0 {
             *paced_until = Instant::now() + PACE.1;
         }
@@ -297,11 +304,7 @@ impl Feed {
 
     async fn text(&self, path: &str, file: &FileLink) -> Result<State, Error> {
         let start = |bytes: u64| {
-            let bytes = bytes.min(file.bytes());
-            self.budget.fetch(
-                bytes as u32,
-                self.reader.read(file, 0..bytes).map_ok(Vec::from).try_concat(),
-            )
+            self.reader.read(file, 0..bytes.min(file.bytes())).map_ok(Vec::from).try_concat()
         };
         // A small file takes one read.
         let first =
@@ -369,7 +372,9 @@ mod tests {
         fs::remove_dir(dir.path().join(removed).parent().unwrap()).ok();
         let new = save().await;
 
-        let feed = Feed::new(memory.reader(), Arc::default(), Budget::new(64).into());
+        let budget = Arc::new(Budget::new(64));
+        let gate = Gate::new(memory.clone(), budget.clone(), crate::metrics::Metrics::new().into());
+        let feed = Feed::new(memory.reader(), Arc::default(), (budget, gate.into()));
         for batches in 0..5 {
             let index = Arc::new(Index::in_memory("").unwrap());
             let mut follower =

@@ -36,6 +36,7 @@ use self::home::Home;
 use self::index::{Index, View};
 pub(crate) use self::unsearched::{LeftOut, Unsearched};
 pub(crate) use self::words::Phrases;
+use crate::admission::Gate;
 use crate::budget::Budget;
 use crate::config::Config;
 use crate::html::number;
@@ -111,11 +112,11 @@ impl Search {
         reader: Reader,
         network: Hash,
         names: Arc<Names>,
-        budget: Arc<Budget>,
+        bounds: (Arc<Budget>, Arc<Gate>),
         config: &Config,
     ) -> Self {
         Self {
-            feed: Feed::new(reader, config.deny.clone(), budget).into(),
+            feed: Feed::new(reader, config.deny.clone(), bounds).into(),
             names,
             collection: config.collection.clone(),
             network,

@@ -12,9 +12,13 @@ async fn past_its_capacity_it_refuses_at_once_serves_what_it_can_and_recovers() 
         paths.push(site.save(&number.to_le_bytes()).await);
     }
     let (popular, last) = (paths.pop().unwrap(), paths.pop().unwrap());
+    let readers = std::cell::Cell::new(0);
     let ask = |path: &String| {
+        let reader = readers.replace(readers.get() + 1);
         let (site, path, asked) = (site.clone(), path.clone(), tokio::time::Instant::now());
-        tokio::spawn(async move { (site.get(&path, &[]).await.status().as_u16(), asked.elapsed()) })
+        tokio::spawn(async move {
+            (site.get_from(reader, &path).await.status().as_u16(), asked.elapsed())
+        })
     };
     ask(&popular).await.unwrap();
     site.memory.state().delay = Duration::from_millis(250);
@@ -46,9 +50,11 @@ async fn reads_that_queue_for_the_network_leave_memory_for_what_is_cached() {
         paths.push(site.save(&number.to_le_bytes()).await);
     }
     site.memory.state().delay = Duration::from_millis(1500);
+    let mut readers = 0..;
     for wave in paths.chunks(40) {
-        for (site, path) in wave.iter().map(|path| (site.clone(), path.clone())) {
-            tokio::spawn(async move { site.get(&path, &[]).await.status() });
+        for (path, reader) in wave.iter().cloned().zip(&mut readers) {
+            let site = site.clone();
+            tokio::spawn(async move { site.get_from(reader, &path).await.status() });
         }
         tokio::time::sleep(Duration::from_millis(10)).await;
         let asked = tokio::time::Instant::now();
@@ -69,73 +75,10 @@ async fn a_gateway_whose_nodes_are_slow_refuses_at_once() {
     let answers = join_all(paths.iter().zip(0..).map(async |(path, number)| {
         tokio::time::sleep(Duration::from_micros(2500) * number).await;
         let asked = tokio::time::Instant::now();
-        (site.get(path, &[]).await.status(), asked.elapsed())
+        (site.get_from(number as usize, path).await.status(), asked.elapsed())
     }));
     let is_refused_at_once = |(status, took)| status == 503 && took < Duration::from_secs(2);
     assert!(answers.await.into_iter().any(is_refused_at_once), "no read was refused at once");
-}
-
-/// Fetches of 256 KiB come `per_second`, unless the gateway is overloaded. Gives the times that they have
-/// taken, and how many were refused.
-async fn offer(
-    per_second: u32,
-    seconds: u32,
-    fetch: impl AsyncFn(u32) -> Result<(), ()>,
-) -> (Vec<Duration>, usize) {
-    offer_to(&Budget::new(1024), per_second, seconds, fetch).await
-}
-
-async fn offer_to(
-    budget: &Budget,
-    per_second: u32,
-    seconds: u32,
-    fetch: impl AsyncFn(u32) -> Result<(), ()>,
-) -> (Vec<Duration>, usize) {
-    let times = join_all((0..per_second * seconds).map(async |number| {
-        tokio::time::sleep(Duration::from_secs(1) * number / per_second).await;
-        let asked = tokio::time::Instant::now();
-        if budget.is_overloaded() {
-            return None;
-        }
-        budget.fetch(MIB as u32 / 4, fetch(number)).await.ok();
-        Some(asked.elapsed())
-    }));
-    let times = times.await;
-    assert!(!budget.is_overloaded(), "it has not recovered");
-    let refused = times.iter().filter(|time| time.is_none()).count();
-    (times.into_iter().flatten().collect(), refused)
-}
-
-#[tokio::test(start_paused = true)]
-async fn links_that_carry_a_tenth_of_the_demand_are_kept_busy_and_the_rest_is_refused() {
-    let links = tokio::sync::Mutex::new(());
-    let fetch = async |_| {
-        let _busy = links.lock().await;
-        tokio::time::sleep(Duration::from_millis(200)).await;
-        Ok(())
-    };
-    let (times, _) = offer(50, 120, fetch).await;
-    // Those of the first seconds come in before anything shows the overload.
-    assert!((590..700).contains(&times.len()), "{} were let in", times.len());
-    assert!(times[200..].iter().all(|time| *time < Duration::from_secs(8)));
-}
-
-#[tokio::test(start_paused = true)]
-async fn slow_links_that_keep_up_and_chunks_that_are_missing_get_nobody_refused() {
-    let after = async |millis, result| {
-        tokio::time::sleep(Duration::from_millis(millis)).await;
-        result
-    };
-    assert_eq!(offer(2, 60, async |_| after(15_000, Ok(())).await).await.1, 0);
-    assert_eq!(offer(30, 60, async |_| after(4000, Ok(())).await).await.1, 0);
-    // A third of the nodes are slow, or three links in four are made up.
-    let mixed = async |number| after(if number % 3 == 0 { 15_000 } else { 100 }, Ok(())).await;
-    assert_eq!(offer(30, 60, mixed).await.1, 0);
-    let made_up = async |number| match number % 4 {
-        0 => after(100, Ok(())).await,
-        _ => after(20_000, Err(())).await,
-    };
-    assert_eq!(offer(30, 60, made_up).await.1, 0);
 }
 
 /// Its downloads read ahead, and make a long backlog. But they have their headers, so none can be shed.
@@ -349,106 +292,6 @@ async fn an_overload_sheds_first_reads_but_not_a_popular_record_that_the_cache_h
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_block_does_not_wait_behind_a_flood_of_chunks() {
-    // 64 chunks are fetched at a time, so these take ten rounds.
-    let (budget, round) = (Arc::new(Budget::new(1024)), Duration::from_millis(100));
-    for budget in std::iter::repeat_n(budget.clone(), 640) {
-        tokio::spawn(async move {
-            budget.in_turn(MIB as u32, async { tokio::time::sleep(round).await }).await
-        });
-    }
-    tokio::time::sleep(round / 2).await;
-    let asked = tokio::time::Instant::now();
-    budget.in_turn(CHUNK as u32, async {}).await;
-    assert!(asked.elapsed() <= round, "{:?}", asked.elapsed());
-}
-
-#[tokio::test(start_paused = true)]
-async fn among_many_nodes_a_gateway_that_is_itself_full_keeps_its_queue_short() {
-    let processor = tokio::sync::Mutex::new(());
-    let after = async |millis| {
-        tokio::time::sleep(Duration::from_millis(millis)).await;
-        Ok::<(), ()>(())
-    };
-    let budget = among_many();
-    let (times, _) = offer_to(&budget, 250, 20, async |_| process(&budget, &processor).await).await;
-    assert!(times.len() >= 1950, "only {} were let in", times.len());
-    assert!(times.iter().all(|time| *time < Duration::from_millis(1500)));
-    // In a blackout half of the chunks are slow, and that is no overload.
-    let budget = among_many();
-    let mixed = async |number| {
-        after(if number % 2 == 0 { 1500 } else { 200 }).await?;
-        budget.note_delay(Some(Duration::ZERO));
-        Ok(())
-    };
-    assert_eq!(offer_to(&budget, 100, 20, mixed).await.1, 0);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_gateway_that_has_been_stalled_catches_up_and_refuses_nobody() {
-    let (budget, processor) = (among_many(), tokio::sync::Mutex::new(()));
-    // 60 fetches a second, but those of the first two seconds all come at their end.
-    join_all((0..600).map(async |number| {
-        tokio::time::sleep(Duration::from_secs(1) * number.max(120) / 60).await;
-        assert!(!budget.is_overloaded(), "fetch {number} is refused");
-        budget.fetch(MIB as u32, process(&budget, &processor)).await.unwrap();
-    }))
-    .await;
-}
-
-fn among_many() -> Budget {
-    let budget = Budget::new(1024);
-    budget.set_nodes(600);
-    budget.note_delay(Some(Duration::ZERO));
-    budget
-}
-
-/// A fetch by a gateway whose `processor` can take in 100 a second.
-async fn process(budget: &Budget, processor: &tokio::sync::Mutex<()>) -> Result<(), ()> {
-    tokio::time::sleep(Duration::from_millis(120)).await;
-    let came = tokio::time::Instant::now();
-    let _busy = processor.lock().await;
-    tokio::time::sleep(Duration::from_millis(10)).await;
-    budget.note_delay(Some(came.elapsed()));
-    Ok(())
-}
-
-#[tokio::test(start_paused = true)]
-async fn large_downloads_that_fill_a_gateways_own_link_get_nobody_refused() {
-    let (budget, link) = (Budget::new(1024), tokio::sync::Mutex::new(()));
-    budget.set_nodes(600);
-    let after = |millis| tokio::time::sleep(Duration::from_millis(millis));
-    let chunk = async || {
-        after(120).await;
-        let _busy = link.lock().await;
-        after(10).await;
-        Ok::<_, ()>(())
-    };
-    let owner = Some((sectionstore_protocol::io::Source::of(None), crate::backlog::Stage::Body));
-    // Four downloads, each of which has 32 chunks under way.
-    let downloads = join_all((0..128).map(async |number| {
-        after(10 * number).await;
-        loop {
-            match budget.lend_far(MIB as u64) {
-                Some(_loan) => budget.fetch(MIB as u32, chunk()).await.unwrap(),
-                None => after(400 + number).await,
-            }
-        }
-    }));
-    let looks = join_all((0..200).map(async |number| {
-        after(5000 + 97 * number).await;
-        budget.is_overloaded()
-    }));
-    tokio::select! {
-        _ = crate::backlog::OWNER.scope(owner, downloads) => unreachable!("they go on for ever"),
-        looks = looks => {
-            let overloaded = looks.into_iter().filter(|it| *it).count();
-            assert_eq!(overloaded, 0);
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_request_that_is_let_in_during_an_overload_costs_no_more_reads_than_usual() {
     let site = Site::with(Config { cache_mib: 0, ..Config::default() }, Memory::new(MIB)).await;
     let path = site.save(&random(MIB)).await;
@@ -457,16 +300,9 @@ async fn a_request_that_is_let_in_during_an_overload_costs_no_more_reads_than_us
         assert_eq!(body(site.get(&path, &[]).await).await.len(), MIB);
         site.memory.state().reads - before
     };
-    let (usual, budget) = (reads().await, &site.budget);
-    let stuck =
-        (0..500).map(|_| budget.fetch(MIB as u32, std::future::pending::<Result<(), ()>>()));
-    let later = async {
-        tokio::time::sleep(Duration::from_secs(60)).await;
-        assert!(budget.is_overloaded());
-        assert_eq!(reads().await, usual);
-    };
-    tokio::select! {
-        _ = join_all(stuck) => unreachable!("they never end"),
-        () = later => {}
-    }
+    let usual = reads().await;
+    (0..500).for_each(|_| site.occupy(MIB, Duration::from_secs(1)));
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(site.shared.gate.has_queue());
+    assert_eq!(reads().await, usual);
 }

@@ -217,17 +217,15 @@ async fn a_denied_record_is_not_served_from_it_and_is_deleted() {
 }
 
 #[tokio::test]
-async fn it_is_served_in_an_overload() {
+async fn what_the_disk_has_is_served_to_a_reader_who_is_held_back() {
     let bytes = random(3 * CHUNK);
     let (dir, memory, path) = cached(&bytes).await;
     let site = start(config(dir.path()), &memory).await;
     let unread = site.save(b"unread").await;
-    for budget in std::iter::repeat_n(site.budget.clone(), 10_000) {
-        tokio::spawn(async move { budget.in_turn(MIB as u32, std::future::pending::<()>()).await });
-    }
-    until(|| site.budget.is_overloaded()).await;
-    assert_eq!(site.get(&unread, &[]).await.status(), 503);
-    assert!(body(site.get(&path, &[]).await).await == bytes);
+    memory.state().bulk_wait = Some(Duration::from_secs(60));
+    let bulk = [("sectionstore-class", "bulk")];
+    assert_eq!(site.get(&unread, &bulk).await.status(), 429);
+    assert!(body(site.get(&path, &bulk).await).await == bytes);
 }
 
 #[tokio::test]

@@ -11,6 +11,7 @@ mod mirrors;
 mod names;
 mod pages;
 mod panics;
+mod people;
 mod read_ahead;
 mod resuming;
 mod search;
@@ -136,6 +137,21 @@ impl Site {
 
     async fn get(&self, path: &str, headers: &[(&str, &str)]) -> Response {
         self.ask(&format!("GET {path}"), headers, b"").await
+    }
+
+    /// From the address with this `number`.
+    async fn get_from(&self, number: usize, path: &str) -> Response {
+        let address = std::net::Ipv4Addr::from_bits(number as u32);
+        let source = sectionstore_protocol::io::Source::of(Some(address.into()));
+        let request = Request::get(path).extension(source).body(Body::empty());
+        self.router.clone().oneshot(request.unwrap()).await.unwrap()
+    }
+
+    /// Has a read of so many bytes wait for its turn, and then take `time`.
+    fn occupy(&self, bytes: usize, time: Duration) {
+        let gate = self.shared.gate.clone();
+        let read = async move { tokio::time::sleep(time).map(Ok::<_, ()>).await };
+        tokio::spawn(async move { gate.fetch(gate.ask(bytes as u32).await, read).await });
     }
 
     /// Sends `request` over a real connection.

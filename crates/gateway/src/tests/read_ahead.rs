@@ -160,8 +160,7 @@ async fn it_stops_for_a_crawler_but_not_for_a_reader_at_the_same_address() {
 async fn it_waits_for_real_reads() {
     let site = site(Config::default()).await;
     let book = book(&site.memory, "p", 2, MIB);
-    let budget = site.budget.clone();
-    tokio::spawn(async move { budget.in_turn(16 * MIB as u32, sleep(LOOK / 2)).await });
+    site.occupy(16 * MIB, LOOK / 2);
     leaf(&site, (&book, "p"), [1], LOOK / 3).await;
     assert_eq!(site.memory.state().reads, 2);
     sleep(LOOK / 3).await;

@@ -28,7 +28,7 @@ async fn five_thousand_slow_readers_keep_their_pace_and_others_are_served_beside
         let (site, path, large) = (site.clone(), made_up(4 * MIB, &top), large.clone());
         tokio::spawn(async move {
             sleep(number * Duration::from_secs(5) / READERS).await;
-            let response = site.get(&path, &[]).await;
+            let response = site.get_from(number as usize, &path).await;
             assert_eq!(response.status(), 200, "reader {number}");
             let (mut pieces, mut taken) = (response.into_body().into_data_stream(), 0);
             let began = Instant::now();
@@ -161,10 +161,7 @@ async fn a_download_outlasts_a_slow_network_or_reader_but_no_stall_of_20_s_at_it
         let place = crate::place::Location { root: path[3..].parse().unwrap(), path: "".into() };
         let admitted = site.shared.deny.admit(None, &place, &site.memory.reader()).await.unwrap();
         let Link::File(file) = &admitted.link else { unreachable!() };
-        let source = sectionstore_protocol::io::Source::of(None);
-        crate::content::stream(&site.shared, &admitted, source, file, 0..file.bytes())
-            .await
-            .unwrap()
+        crate::content::stream(&site.shared, &admitted, file, 0..file.bytes()).await.unwrap()
     };
     for is_s3 in [false, true] {
         for (network_s, reader_s, is_whole) in [(15, 0, true), (0, 30, true), (25, 0, false)] {

@@ -22,7 +22,6 @@ use futures_util::{FutureExt, TryStreamExt};
 use sectionstore_client::{Error, FolderEntry, FolderLink, Link, escape};
 use sectionstore_os::names;
 use sectionstore_protocol::Address;
-use sectionstore_protocol::io::Source;
 
 use self::later::Later;
 use self::writer::Writer;
@@ -55,7 +54,6 @@ struct Waiting {
 struct Zip {
     inside: Arc<Inside>,
     budget: Arc<Budget>,
-    source: Source,
     /// The folder's first chunk, for failures that have no chunk of their own.
     top: Address,
     /// The folders that are being listed, the innermost last.
@@ -92,11 +90,11 @@ impl Content {
                 "a ZIP can have {most} items at most: download the folders in this one"
             )));
         }
+        self.shared.gate.ask_for_bulk().await;
         let lease = self.shared.budget.lease(0).await?;
         let mut zip = Zip {
             inside: inside.into(),
             budget: self.shared.budget.clone(),
-            source: super::source(request),
             top: admitted.link.top()[0],
             folders: vec![(String::new(), admitted.reader.list(&folder))],
             waiting: VecDeque::new(),
@@ -166,11 +164,11 @@ fn entry_name(path: &str) -> String {
 impl Zip {
     fn open(&self, path: String, bytes: u64) -> Waiting {
         let (inside, budget, own) = (self.inside.clone(), self.budget.clone(), path.clone());
-        let (source, top) = (self.source, self.top);
+        let top = self.top;
         let opened = async move {
             let Some(admitted) = admit(&inside, &own, top).await? else { return Ok(None) };
             let Link::File(file) = admitted.link.clone() else { return Ok(None) };
-            let mut rest = Download::new(admitted, budget, source, file, 0..bytes);
+            let mut rest = Download::new(admitted, budget, file, 0..bytes);
             Ok(Some((rest.next().await?.unwrap_or_default(), rest)))
         };
         Waiting { path, bytes, opened: maybe_done(opened.boxed()) }

@@ -1,0 +1,79 @@
+# People first at a gateway
+
+A gateway that ran short refused everyone alike. It now has one gate, at the cache's miss, which refuses its heaviest readers and nobody else.
+[docs/http.md](../docs/http.md#people-first) has the rules, and `gateway/src/admission/` the constants.
+
+## The problem
+
+In [0.5.0](baseline-0.5.0.md), a crawl from 64 addresses failed two in three of people's reads. Four mechanisms each guessed at overload: a queue for turns, a backlog of late chunks,
+a congestion window with its patience, and a rule that shed an address with 16 waiting requests. Only the last knew of addresses, and 64 crawlers each stayed under it. S3 passed none of them.
+Each cached answer took that rule's global lock twice.
+
+## What was built
+
+| part | replaces |
+|---|---|
+| One window, the least of three measured bounds | the turns, the backlog and the [intake's](intake.md) window |
+| One queue, by each reader's *rank* | three lines, a door, two semaphores, and the shares of the backlog |
+| One judgement, at a request's first read that needs the network | the shedding by address, and answering "without the network" |
+
+A refusal is no error inside the gateway. Layers between a route and the cache keep results and go without extras, and one of them might have kept a refusal. The request is dropped instead.
+
+## Telling people from a crawl
+
+**A threshold alone cannot.** 64 addresses at three times the capacity of two cores ask for 5 to 7 MiB a second each, and a school for 2 to 4. A bucket that lets the school through needs a minute to catch them.
+So there are two measures. The *class* is that bucket, and only decides who may draw on the nodes' reserves. The *rank* is relative, and orders the queue.
+
+These steps were made in the model of `admission/tests.rs`: 100 MiB a second, 2,640 reads of people in 120 s, and 64 addresses that ask for 150 records a second.
+
+| step | people refused |
+|---|---|
+| Rank by what was asked while the network was busy, with a queue that follows each flow's present rank. Heavy from 16 MiB. | 52 |
+| Less what the address asked for while it was not busy, so that the school stays light; heavy from 6.7 MiB; a flood needs a queue of newcomers. These were not measured apart. | 8 |
+| Each step of a flood needs an excess of five reads. Two calm steps had exceeded what was served by chance, and had joined the crawl's first two. | 0, and 15 beside 9,600 small files a second |
+| A newcomer is one who makes its first two reads, and not its first 3 MiB, which are 90 small files. | 0 and 0 |
+
+Considered and not built: fair queueing by bytes gives each of 65 busy addresses 0.9 records a second, which is less than the school needs. Strict priority by rank starves whoever is admitted at the margin, so rank is a bounded handicap.
+
+## Wrong guesses
+
+- **"A read that joins a fetch is free."** The first run on real processes had 120 records to crawl. Crawlers joined fetches that were still queued, were never judged, and borrowed all the memory for reading ahead.
+  Everyone then went by blocks of 64 KiB, which made the crawlers look light. People's reads took up to 9 s, and the crawl's 20. Now only a fetch that has had its turn is free, and a record that opens by blocks counts whole.
+- **"Beside people, heavy reads should wait while the network is not quiet."** People's own reads then shut them out, though nothing was short. The bound is now on heavy readers' own bytes.
+- **"What is under way beyond the window must be waited for."** On nodes that take 8 s, one browser's downloads then got 61 of 150 others refused. Only what is late counts.
+
+## A burst, or an overload?
+
+In its first seconds an overload cannot be told from a burst. One aim is that 1.6 times the capacity for 5 s gets nobody refused, which takes waits of 3 s. Another is a p99 under 1 s at twice the capacity.
+The gateway keeps the first, as an error is worse than a wait. From 1.65 times it stops waiting within a second, and below that after 6 s. So a mild overload has slow reads at its start.
+
+The expected failure `nobody_is_refused_whom_the_processor_has_time_for` asked that five times the capacity for 3 s be served in 15 s. That contradicts the second aim, so it is gone, and the refusal is a stated limit.
+
+## Hedges
+
+They had a budget of a fifth of the bytes, which is 2.8 hedges for each record. In the model of 100 homes, a client that takes in 50 records a second was asked for 150 at these rates, in ten towns.
+Each cell has the hedges for 100 records, the bytes sent for 100 read, and p99 in ms.
+
+| | 50 a second | 100 a second | 50, with ten homes dark |
+|---|---|---|---|
+| as before | 131; 108; 1,020 | 192; 110; 2,372 | 111; 106; 947 |
+| a hedge costs four times the credit | 98; 104; 961 | 137; 105; 2,266 | 81; 103; 834 |
+| eight times, while our own delay is over 50 ms | 92; 104; 986 | 137; 105; 2,321 | 85; 103; 939 |
+| no credit is spent while it is over 50 ms | 46; 103; 918 | 67; 103; 2,440 | 61; 103; 897 |
+| and then only a silent source is hedged without credit | the same | the same | the same |
+| **no credit while it is over 25 ms** (measured with the row above) | 28; 101; 787 | 34; 102; 2,528 | 43; 102; 940 |
+
+A stripe that is three times as late is still hedged without credit, which gets a read past a dead home. The model's seven figures for calm, faults, blackouts and new clients did not change by a millisecond.
+When the homes' links are what is full, hedges never multiplied: there were 6 to 8 for 100 records.
+
+## On real processes
+
+RESULTS
+
+## Limits
+
+- A crawl at hundreds of addresses is all newcomers for over a second, and can get people refused until its addresses ask again.
+- An address that asks for no more than a school is never bulk. It still comes after lighter readers.
+- A school that begins during a crawl has nothing usual to its credit. It is served while each crawler asks for clearly more.
+- Behind a proxy that is not named with `--trusted-proxy`, all readers are one address, and soon bulk.
+- wget waits after a 429 only with `--retry-on-http-error`, and by its own clock.
