@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use sectionstore_client::{ChunkSource, Class, Client, Error};
-use sectionstore_lab::{Network, Node, wait_for, wait_until};
+use sectionstore_lab::{Failure, Network, Node, wait_for, wait_until};
 use sectionstore_net::{Config, Incoming, Transport};
 use sectionstore_node::{Month, Rest, Status, all_months, this_month};
 use sectionstore_protocol::allowance::{Allowance, LEAST_BYTES, Level};
@@ -262,6 +262,33 @@ fn people_borrow_by_a_grant_that_writes_nothing_until_it_is_revoked_and_get_wait
     exhaust(&stranger, Class::Person);
     let get = shell.spawn(&format!("get {} -o copy --ticket {ticket}", records[0].link), "get.log");
     get.says("allowances of traffic are used up").map(drop)
+}
+
+/// The cache is off, so that a few records stand for many uncached ones.
+#[test]
+fn a_person_reads_while_and_after_a_crawler_takes_the_hour() -> Result<()> {
+    let network = start("--nodes 7 --elders 4 --cache-mib 0");
+    let (records, _) = network.fill(8, MIB, 7)?;
+    let (crawled, opened) = records.split_at(4);
+    limit_hours(&network, 100 * MIB)?;
+    let from = |host| anyhow::Ok(network.gateway()?.called_from([127, 0, 0, host].into()));
+    let (crawler, person) = (from(2)?, from(3)?);
+    let mut opened = opened.chunks(1).cycle();
+    let mut open = || assert_eq!(person.check(opened.next().unwrap()), []);
+    // The gateway has 350 MiB of an hour. A new one may begin meanwhile.
+    let (mut refusals, mut turns) = (0, 0..1000);
+    while refusals < 100 {
+        let turn = turns.next().context("the crawler is never refused")?;
+        for failure in crawler.check(crawled) {
+            let Failure::Miss(why) = failure else { panic!("{failure}") };
+            refusals += usize::from(why.starts_with("429") && why.contains("allowance"));
+        }
+        if turn % 20 == 0 {
+            open();
+        }
+    }
+    (0..8).for_each(|_| open());
+    Ok(())
 }
 
 fn is_short(answer: Option<Response>) -> bool {
