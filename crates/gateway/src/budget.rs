@@ -116,10 +116,9 @@ impl Budget {
         (waited >= GRACE && lent >= limit / 4) || (waited >= GRACE / 4 && lent > limit)
     }
 
-    /// Whether half of what may be lent is.
-    pub fn is_half_lent(&self) -> bool {
-        let (lent, limit) = self.loans_kib();
-        lent >= limit / 2
+    /// Whether a quarter of it is in use. Beyond that, little is left to lend.
+    pub fn is_crowded(&self) -> bool {
+        self.leased_bytes() >= self.bytes() as u64 / 4
     }
 
     /// What is lent, and the most that may be.

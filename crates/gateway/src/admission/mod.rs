@@ -46,7 +46,7 @@ const LEAST_BYTES: usize = 64 * 1024;
 /// Nobody is refused beside fewer reads than this. A browser or a mirror has no more, and waits for them anyway.
 const FEW_READS: usize = 32;
 /// Only a newcomer may wait behind more than this part of the memory. Waiting reads have borrowed theirs, and people must
-/// still find some. The second holds once much is lent, as when many requests wait for each read.
+/// still find some. The second holds once much is in use, as when many requests wait for each read.
 const MEMORY_PARTS: (usize, usize) = (6, 32);
 /// About a round trip.
 const LOOK_FOR_QUIET_EVERY: Duration = Duration::from_millis(50);
@@ -119,7 +119,7 @@ struct State {
 impl Gate {
     pub fn new(network: Arc<dyn ChunkSource>, budget: Arc<Budget>, metrics: Arc<Metrics>) -> Self {
         let mut window = Window::new(budget.clone());
-        window.note_delay(network.delay(), false);
+        window.note_delay(network.delay(), false, false);
         let (usage, patience, queue) = (Usage::new(), Patience::new(), Queue::default());
         let state = Mutex::new(State { usage, patience, queue, window });
         Self { state, has_queue: false.into(), network, budget, metrics }
@@ -196,7 +196,7 @@ impl Gate {
         let (ahead, wait) = (state.queue.ahead_of(rank), state.wait(rank, is_shared));
         let reads = ahead.reads + state.window.opening_reads();
         let is_newcomer = state.usage.is_newcomer(ticket.flow, ticket.counted_bytes);
-        let part = if self.budget.is_half_lent() { MEMORY_PARTS.1 } else { MEMORY_PARTS.0 };
+        let part = if self.budget.is_crowded() { MEMORY_PARTS.1 } else { MEMORY_PARTS.0 };
         let (shortage, is_heavy) =
             if reads < FEW_READS || wait.is_zero() && ahead == Load::default() {
                 return None;
@@ -370,7 +370,8 @@ impl Drop for Turn<'_> {
             );
             if self.has_arrived {
                 state.window.note_arrival(lane, bytes, began.elapsed());
-                state.window.note_delay(delay, state.holds_heavy_reads_back());
+                let is_beside_people = state.holds_heavy_reads_back();
+                state.window.note_delay(delay, is_beside_people, state.patience.is_worn_out());
                 state.patience.note_served(bytes);
             }
         });

@@ -53,6 +53,8 @@ struct Gateway {
     /// The one thing that is short, and what it carries.
     bottleneck: tokio::sync::Mutex<Instant>,
     mib_per_second: Cell<u32>,
+    /// Whether the client can tell how long replies wait for it.
+    is_own: bool,
 }
 
 type Outcome = Result<Duration, Refusal>;
@@ -74,7 +76,13 @@ impl Gateway {
         let signals = Arc::new(Signals { delay: delay.into(), ..Signals::default() });
         let gate = Gate::new(signals.clone(), Budget::new(1024).into(), Metrics::new().into());
         let bottleneck = Instant::now().into();
-        Self { gate, signals, bottleneck, mib_per_second: mib_per_second.into() }
+        Self {
+            gate,
+            signals,
+            bottleneck,
+            mib_per_second: mib_per_second.into(),
+            is_own: delay.is_some(),
+        }
     }
 
     /// A round trip, and then the bottleneck.
@@ -88,7 +96,9 @@ impl Gateway {
             *free
         };
         tokio::time::sleep_until(done).await;
-        self.signals.delay.lock().unwrap().iter_mut().for_each(|delay| *delay = came.elapsed());
+        if self.is_own {
+            *self.signals.delay.lock().unwrap() = Some(came.elapsed());
+        }
         Ok(())
     }
 
@@ -235,6 +245,18 @@ async fn people_who_ask_for_twice_the_capacity_get_nine_tenths_of_it_within_a_se
     assert!(p99(&outcomes[10 * 100..]) < SECOND, "{:?}", p99(&outcomes[10 * 100..]));
     let mut refusals = outcomes.iter().filter_map(|it| it.err());
     assert!(refusals.all(|it| !it.is_heavy && it.shortage == Shortage::Gateway));
+}
+
+#[tokio::test(start_paused = true)]
+async fn people_who_ask_for_twice_what_the_nodes_send_leave_no_long_queue_at_the_nodes() {
+    let mut gateway = Gateway::with(Some(Duration::ZERO), 50);
+    gateway.is_own = false;
+    gateway.gate.budget.set_nodes(40);
+    let outcomes = gateway.offer(random(50, 60, 1), |number| number % 2000, RECORD).await;
+    assert!(outcomes.len() - refused(&outcomes) >= 23 * 60, "{} refused", refused(&outcomes));
+    let later = &outcomes[15 * 50..];
+    assert!(p99(later) < SECOND, "{:?}", p99(later));
+    assert!(later.iter().all(|it| it.err().is_none_or(|it| it.shortage == Shortage::Nodes)));
 }
 
 #[tokio::test(start_paused = true)]

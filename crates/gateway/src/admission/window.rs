@@ -26,6 +26,8 @@ pub(super) const LATE: Duration = Duration::from_secs(2);
 const TARGET: Duration = Duration::from_millis(50);
 /// The same while it is heavy readers who fill the window, and people would suffer the delay.
 const TARGET_BESIDE_PEOPLE: Duration = Duration::from_millis(25);
+/// While people are refused, a read that takes longer than this shows that the nodes' links have a queue of ours.
+const STAY_IN_AN_OVERLOAD: Duration = Duration::from_millis(350);
 /// A window that has not been used is no wider than this: what a core takes in during one and a half reads.
 const BYTES_PER_CORE: usize = 16 << 20;
 /// Four typical records.
@@ -76,6 +78,8 @@ pub(super) struct Window {
     /// The bound that follows the delay.
     by_delay: f64,
     adjusted: Instant,
+    /// Whether it was the gateway's own delay that last narrowed it.
+    was_delayed: bool,
     /// When the delay was last above the target.
     congested: Option<Instant>,
     /// The bytes under way in each [`Lane`], until they are late.
@@ -106,6 +110,7 @@ impl Window {
             cores: Handle::current().metrics().num_workers(),
             by_delay: f64::INFINITY,
             adjusted: Instant::now(),
+            was_delayed: true,
             congested: None,
             prompt: [0; 2],
             late: [0; 2],
@@ -141,13 +146,19 @@ impl Window {
     }
 
     /// Replies now wait so long for the gateway's own link or processor.
-    pub fn note_delay(&mut self, delay: Option<Duration>, is_beside_people: bool) {
+    pub fn note_delay(
+        &mut self,
+        delay: Option<Duration>,
+        is_beside_people: bool,
+        is_overloaded: bool,
+    ) {
         let (Some(delay), now) = (delay, Instant::now()) else { return };
         let step = now - std::mem::replace(&mut self.adjusted, now);
         let target = if is_beside_people { TARGET_BESIDE_PEOPLE } else { TARGET };
-        let slack = (1.0 - delay.div_duration_f64(target)).max(LEAST_SLACK);
+        let at_nodes = if is_overloaded { self.delay_at_nodes() } else { Duration::ZERO };
+        let slack = (1.0 - delay.max(at_nodes).div_duration_f64(target)).max(LEAST_SLACK);
         if slack < 0.0 {
-            self.congested = Some(now);
+            (self.congested, self.was_delayed) = (Some(now), delay >= at_nodes);
         }
         let is_congested = self.congested.is_some_and(|then| now - then < CONGESTION_LASTS);
         let gain = if is_congested { GAINS.0 } else { GAINS.1 };
@@ -155,6 +166,15 @@ impl Window {
         let factor = (gain * slack * step.as_secs_f64()).exp();
         let most = (BYTES_PER_CORE * self.cores).max(2 * self.prompt_bytes());
         self.by_delay = (self.by_delay * factor).clamp(LEAST_BYTES as f64, most as f64);
+    }
+
+    /// The delay that the nodes' links count as in an overload. Reads may be slow for other reasons, so this narrows the
+    /// window no further than keeps those links busy.
+    fn delay_at_nodes(&self) -> Duration {
+        match self.by_delay > self.quiet_bytes() as f64 {
+            true => TARGET.mul_f64(self.stay.div_duration_f64(STAY_IN_AN_OVERLOAD)),
+            false => Duration::ZERO,
+        }
     }
 
     /// The reads under way that requests may be waiting for.
@@ -194,7 +214,7 @@ impl Window {
     /// What keeps the window as narrow as it is.
     pub fn shortage(&self) -> Shortage {
         let is_full = self.prompt_bytes() as f64 >= self.by_delay * 0.9;
-        let is_ours = self.slow_rate().is_none() && is_full;
+        let is_ours = self.slow_rate().is_none() && is_full && self.was_delayed;
         if is_ours { Shortage::Gateway } else { Shortage::Nodes }
     }
 
