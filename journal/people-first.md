@@ -68,7 +68,28 @@ When the homes' links are what is full, hedges never multiplied: there were 6 to
 
 ## On real processes
 
-RESULTS
+**These are single runs on four cores of a machine that builds kept full,** with 40 mixed homes, 400 records and a gateway on one core, which the lab's readers shared. They show directions and no more.
+Both gateways read from the same nodes, and every byte was checked. Times are in ms.
+
+| row | this gateway | 0.5.0 |
+|---|---|---|
+| `people,rate=11,skew=0.9,seconds=30,crawl=3x,addresses=64`: people's misses of 351; p50; p99 | 0; 258; 1,259 | 159; 24,684; miss |
+| their p99 before, in the 15 s after, and then | 358; 490; 350 | 601; miss; 420 |
+| hedges | 784 | 2,959 |
+| `people,seconds=30,offer=2x`: capacity; served a second; their p99; p99 of refusals | 26.2; 23.9; 2,457; 21 | 26.9; 34.0; 23,101; 3,872 |
+| `mirror,seconds=10`: MB/s; of the ZIP; refusals | 54.9; 36.4; 0 | 50.8; 37.3; 0 |
+| `people,…,seconds=15,crawl=3x,small,addresses=64` (6,600 a second): misses of 169; p50; p99 | 0; 2,956; 10,217 | not run |
+
+0.5.0 served more than its capacity as readers who wait for so long share fetches. **No person failed beside a crawl, but three aims for p99 were missed:**
+
+- **Beside the crawl of records** it was 3.5 times the calm one. The slowest came in the first three seconds: 64 first requests look like people's, and are two seconds of work for this core. Later ones took up to 1,021.
+- **At twice the capacity** it was over 1 s throughout. We guessed at a queue at the nodes, and the window now narrows in an overload while reads take over 350 ms. The model then meets the aim.
+  A run with that change, 240 records and `offer=55` was only 1.4 times what was served, so people waited for up to 6.7 s before any was refused. It does not show whether the guess is right.
+- **Beside the crawl of small files** people's records took seconds, and over half of the crawl's connections were reset. Requests that shared queued fetches had no bound, so a crawler is now refused sooner once a quarter of the memory is in use.
+  That did not help: p99 was then 16,711, with no miss. The core may have gone to accepting and refusing, and to the lab's own threads. **The cause is not traced.**
+
+With allowances of 30 GB on eight nodes, bulk got 429 after 57 records, with the seconds until the next hour, and a person was still served. `get`, `get --mirror`, wget and rclone waited for 17 minutes, and then fetched the right bytes.
+The last two had options for retrying like the guide's. `audit` waited and went on too, but failed, as two nodes gave no answer. We suspect that they had shut its address out, which all five programs shared.
 
 ## Limits
 
