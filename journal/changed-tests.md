@@ -983,5 +983,4 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `a_node_that_runs_low_…`, `one_source_gets_half_of_the_hour_…`, the simulator's `allowances` and `blackouts` | Where they demanded "busy" of an allowance, they demand the refusal that names it. Where they forbade "busy", they forbid both. | Not yet. |
 | `a_gateway_reports_a_lost_quorum_and_missing_copies` | Its nodes have allowances of 300 GB, which it is far from using, as it demands every metric of every alert. | Not yet. |
 | The gateway's tests of its intake and budget | They called parts that [one gate](people-first.md) has replaced, and are now in `admission/tests.rs`, with the same loads and limits. Each reader there has an address of its own, as one address would be refused as heavy. The same holds for the crowds of `past_its_capacity`, `reads_that_queue`, `a_gateway_whose_nodes_are_slow` and `five_thousand_slow_readers`. `a_block_does_not_wait_behind_a_flood_of_chunks` is part of `a_page_or_a_block_…`, whose limit is halved. `large_downloads_that_fill…` now has others read, where it looked at a flag. `it_is_served_in_an_overload` is `what_the_disk_has_is_served_to_a_reader_who_is_held_back`. | Not yet. |
-| `nobody_is_refused_whom_the_processor_has_time_for` | An expected failure that is deleted and not mended: it [contradicts](people-first.md#a-burst-or-an-overload) the aim for an overload. | Not yet. |
 | The judge of promises | It takes a 429 as it took a 503: as a fair answer, and as a failed read. | Not yet. |

@@ -47,7 +47,7 @@ Considered and not built: fair queueing by bytes gives each of 65 busy addresses
 In its first seconds an overload cannot be told from a burst. One aim is that 1.6 times the capacity for 5 s gets nobody refused, which takes waits of 3 s. Another is a p99 under 1 s at twice the capacity.
 The gateway keeps the first, as an error is worse than a wait. From 1.65 times it stops waiting within a second, and below that after 6 s. So a mild overload has slow reads at its start.
 
-The expected failure `nobody_is_refused_whom_the_processor_has_time_for` asked that five times the capacity for 3 s be served in 15 s. That contradicts the second aim, so it is gone, and the refusal is a stated limit.
+The expected failure `nobody_is_refused_whom_the_processor_has_time_for` asks that five times the capacity for 3 s be served in 15 s. It still fails, and cannot pass beside the second aim.
 
 ## Hedges
 
@@ -84,7 +84,7 @@ Both gateways read from the same nodes, and every byte was checked. Times are in
 
 - **Beside the crawl of records** it was 3.5 times the calm one. The slowest came in the first three seconds: 64 first requests look like people's, and are two seconds of work for this core. Later ones took up to 1,021.
 - **At twice the capacity** it was over 1 s throughout. We guessed at a queue at the nodes, and the window now narrows in an overload while reads take over 350 ms. The model then meets the aim.
-  A run with that change, 240 records and `offer=55` was only 1.4 times what was served, so people waited for up to 6.7 s before any was refused. It does not show whether the guess is right.
+  A run with that change, 240 records and `offer=55` was only 1.4 times what was served, and its served reads had a p99 of 6.5 s. It does not show whether the guess is right.
 - **Beside the crawl of small files** people's records took seconds, and over half of the crawl's connections were reset. Requests that shared queued fetches had no bound, so a crawler is now refused sooner once a quarter of the memory is in use.
   That did not help: p99 was then 16,711, with no miss. The core may have gone to accepting and refusing, and to the lab's own threads. **The cause is not traced.**
 

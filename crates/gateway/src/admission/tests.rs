@@ -430,6 +430,13 @@ async fn large_downloads_that_fill_a_gateways_own_link_get_nobody_refused() {
     assert!(refused(&others) == 0 && p99(&others) < SECOND / 2, "{:?}", p99(&others));
 }
 
+/// All of it is 15 s of work, and a read may take 20 s.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "they could have been served")]
+async fn nobody_is_refused_whom_the_processor_has_time_for() {
+    assert_eq!(Gateway::new().refusals(steady(500, 3)).await, 0, "they could have been served");
+}
+
 /// People ask for 256 KiB so often, and each `read` takes its own time.
 async fn offer_reads(
     gateway: Gateway,
