@@ -114,6 +114,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [sources.md](sources.md) | Which sources a read asks for how much, when homes are unequal. |
 | [progress.md](progress.md) | Watching replies arrive; an emulator that was late; and six ideas for speed that lost. |
 | [allowance.md](allowance.md) | A limit on the month's traffic with which no one stranger can hide a record, and the volunteer's page. |
+| [reserve.md](reserve.md) | Letting people borrow from an allowance's later hours when crawlers have taken this one. |
 | [uplinks.md](uplinks.md) | Making repair yield to readers on a link of unknown speed. |
 | [guest.md](guest.md) | Disks that are unplugged or slow, and what an idle node costs. |
 | [storms.md](storms.md) | Where reads wait while repair is at its busiest. |
@@ -160,6 +161,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [checkpoint-fallbacks.md](checkpoint-fallbacks.md) | One section holds up no checkpoint. |
 | [history-window.md](history-window.md) | How much history a node keeps when a name is busy. |
 | [intake.md](intake.md) | A congestion window for a gateway, and fewer hedges. |
+| [people-first.md](people-first.md) | One gate that refuses a gateway's heaviest readers, and no hedges past the knee. |
 | [measurements.md](measurements.md) | The runs that the page on performance showed up to 0.3.0. |
 | [before-the-release.md](before-the-release.md) | The figures that the manual showed between 0.3.0 and 0.4.0. |
 | [release-timings.md](release-timings.md) | Timing 0.4.0 beside earlier releases and Kubo, with every run. |

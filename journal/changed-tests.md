@@ -988,3 +988,7 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `no_long_stride_gets_into_a_ticket_before_it_is_delivered` | New contacts now reach the ticket by a minor step, so it demands the number 2 after those, and still 1 after each long step. | as strict: a long stride would give 1,000 or more |
 | `a_backup_that_overrules_purges_only_…`, `a_backup_that_lifts_a_later_notice_…`, `a_new_service_key_delivers_nothing_…` | Their backups outnumbered a withdrawal by signing offline, which its seals now prevent. The test raises the number itself, and demands the same. | as strict, though no command gives such a number any more unless the withdrawal has ended before its seals |
 | `a_backup_whose_change_of_key_a_purge_has_outranked_…` | It demanded a count of one purge, which seals now raise. It demands the purged chunk itself. Two tests of `steward sign` expect the new wording of that count. | as strict: the same ranks are demanded in other words |
+| `a_node_that_runs_low_…`, `one_source_gets_half_of_the_hour_…`, the simulator's `allowances` and `blackouts` | Where they demanded "busy" of an allowance, they demand the refusal that names it. Where they forbade "busy", they forbid both. | Not yet. |
+| `a_gateway_reports_a_lost_quorum_and_missing_copies` | Its nodes have allowances of 300 GB, which it is far from using, as it demands every metric of every alert. | Not yet. |
+| The gateway's tests of its intake and budget | They called parts that [one gate](people-first.md) has replaced, and are now in `admission/tests.rs`, with the same loads and limits. Each reader there has an address of its own, as one address would be refused as heavy. The same holds for the crowds of `past_its_capacity`, `reads_that_queue`, `a_gateway_whose_nodes_are_slow` and `five_thousand_slow_readers`. `a_block_does_not_wait_behind_a_flood_of_chunks` is part of `a_page_or_a_block_…`, whose limit is halved. `large_downloads_that_fill…` now has others read, where it looked at a flag. `it_is_served_in_an_overload` is `what_the_disk_has_is_served_to_a_reader_who_is_held_back`. | Not yet. |
+| The judge of promises | It takes a 429 as it took a 503: as a fair answer, and as a failed read. | Not yet. |

@@ -10,9 +10,10 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
-use sectionstore_client::Stats;
+use sectionstore_client::{Stats, TrafficLeft};
 use sectionstore_protocol::Release;
 
+use crate::admission::{Figures, Refusal, Shortage};
 use crate::health::{NetworkHealth, SectionCondition};
 use crate::panics;
 use crate::waits::RecentWaits;
@@ -29,6 +30,9 @@ struct ResponseLabels {
 pub(crate) struct Metrics {
     requests: Family<ResponseLabels, Counter>,
     waits: Family<ResponseLabels, Histogram>,
+    refusals: Family<[(&'static str, &'static str); 2], Counter>,
+    held_back: Gauge,
+    queued_bytes: Gauge,
     pub served_bytes: Counter,
     pub fetched_bytes: Counter,
     pub uploaded_bytes: Counter,
@@ -68,6 +72,9 @@ impl Metrics {
             reads,
             recent_reads: RecentWaits::default(),
             requests: add(r, "requests", "Requests answered"),
+            refusals: add(r, "refusals", "Reads refused, by whose they were and what was short"),
+            held_back: add(r, "held_back_addresses", "Heavy readers refused in the last minute"),
+            queued_bytes: add(r, "queued_bytes", "Bytes of reads that wait for their turn"),
             served_bytes: add(r, "served_bytes", "Bytes of files and listings sent"),
             fetched_bytes: add(r, "fetched_bytes", "Verified bytes read from the network"),
             uploaded_bytes: add(r, "uploaded_bytes", "Bytes of acknowledged uploads"),
@@ -98,6 +105,22 @@ impl Metrics {
         self.waits.get_or_create(&answer).observe(wait.as_secs_f64());
     }
 
+    pub fn observe_refusal(&self, refusal: Refusal) {
+        let shortage = match refusal.shortage {
+            Shortage::Gateway => "gateway",
+            Shortage::Memory => "memory",
+            Shortage::Nodes => "nodes",
+            Shortage::Allowances => "allowances",
+        };
+        let reader = if refusal.is_heavy { "heavy" } else { "person" };
+        self.refusals.get_or_create(&[("reader", reader), ("short", shortage)]).inc();
+    }
+
+    pub fn note_gate(&self, figures: &Figures) {
+        self.held_back.set(figures.held_back as i64);
+        self.queued_bytes.set(figures.queued_bytes as i64);
+    }
+
     /// None is a read that has failed.
     pub fn observe_read(&self, wait: Option<Duration>) {
         wait.inspect(|wait| self.reads.observe(wait.as_secs_f64()));
@@ -105,7 +128,12 @@ impl Metrics {
     }
 
     /// What has been counted here, and then the figures that others keep.
-    pub fn encode(&self, health: &NetworkHealth, traffic: Stats, buffer_bytes: u64) -> String {
+    pub fn encode(
+        &self,
+        health: &NetworkHealth,
+        traffic: (Stats, TrafficLeft),
+        buffer_bytes: u64,
+    ) -> String {
         let mut text = String::new();
         encode_registry(&mut text, &self.registry)
             .and_then(|()| encode(&mut text, &snapshot(health, traffic, buffer_bytes)))
@@ -114,7 +142,11 @@ impl Metrics {
     }
 }
 
-fn snapshot(health: &NetworkHealth, traffic: Stats, buffer_bytes: u64) -> Registry {
+fn snapshot(
+    health: &NetworkHealth,
+    (traffic, left): (Stats, TrafficLeft),
+    buffer_bytes: u64,
+) -> Registry {
     let (mut registry, total) = (Registry::with_prefix(PREFIX), health.total);
     let sections: Family<[(&str, &str); 1], Gauge> =
         add(&mut registry, "sections", "Sections in the verified map, by their condition");
@@ -140,6 +172,21 @@ fn snapshot(health: &NetworkHealth, traffic: Stats, buffer_bytes: u64) -> Regist
         ("forks", "Pairs of certified conflicting entries seen: alert above zero", Some(forks)),
         ("room_bytes", "New records that fit before some section refuses them", room),
         ("tightest_section_percent", "How full that section is", percent),
+        (
+            "traffic_left_percent",
+            "Of the month's allowance, at the median node",
+            left.month_percent.map(u64::from),
+        ),
+        (
+            "reserve_left_percent",
+            "Of what this gateway's people may borrow there",
+            left.reserve_percent.map(u64::from),
+        ),
+        (
+            "bulk_wait_seconds",
+            "Until the allowances have more for bulk",
+            Some(left.bulk_wait.unwrap_or_default().as_secs()),
+        ),
     ] {
         // A figure that is not known is left out, as a zero would say that all is well.
         if let Some(value) = value {

@@ -12,7 +12,7 @@ use super::people::Crawl;
 use super::publish::Publishing;
 use super::stage::{RECORD_BYTES, Stage};
 use super::tally::{Tally, finish};
-use super::{blackout, first};
+use super::{blackout, first, mirror};
 use crate::faults::timeline::Phase;
 use crate::gateway::GatewayProcess;
 use crate::{Gateway, Load, Record, Victims, Workload};
@@ -57,6 +57,7 @@ pub enum Kind {
     First,
     Capacity,
     People,
+    Mirror,
     Small,
     Crawler,
     Crowd,
@@ -84,6 +85,9 @@ pub struct Row {
     pub times: u32,
     #[arg(long)]
     pub routers: bool,
+    /// The megabytes that each node's allowance has for all readers in this hour.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    hour: Option<u32>,
     /// A gateway closes a connection five minutes after its last read.
     #[arg(long, default_value_t = 330)]
     pause: u64,
@@ -112,15 +116,17 @@ impl FromStr for Row {
 
 impl Row {
     pub fn length(&self) -> Duration {
-        let is_short =
-            [Kind::New, Kind::Restarted, Kind::Idle, Kind::Capacity, Kind::Small, Kind::Crawler]
-                .contains(&self.kind);
-        Duration::from_secs(self.seconds.unwrap_or(if is_short { 10 } else { 60 }))
+        Duration::from_secs(self.seconds.unwrap_or(match self.kind {
+            Kind::New | Kind::Restarted | Kind::Idle | Kind::Small | Kind::Crawler => 10,
+            // A step's p99 must not rest on a handful of reads.
+            Kind::Capacity | Kind::Mirror => 30,
+            _ => 60,
+        }))
     }
 
     /// Whether it leaves the network unfit for another row.
     pub fn is_a_networks_last(&self) -> bool {
-        self.kind == Kind::Blackout || self.crawl.die > 0
+        self.kind == Kind::Blackout || self.crawl.die > 0 || self.hour.is_some()
     }
 
     /// Adds the row's reads to `tally`, each time through a gateway of their own.
@@ -154,6 +160,9 @@ impl Row {
             }
             if is_cached {
                 self.cached(stage, &gateway, tally)?;
+            } else if let Some(hour) = self.hour {
+                let row = |tally: &mut Tally| self.uncached(stage, &gateway, tally, seed);
+                super::allowances::play(stage.network()?, (hour, self.length()), tally, row)?;
             } else {
                 self.uncached(stage, &gateway, tally, seed)?;
             }
@@ -197,6 +206,7 @@ impl Row {
             Kind::Publish => self.publishing.play(stage, (gateway, load), self.length(), tally),
             Kind::Blackout => blackout::play(self, stage, gateway, tally, seed),
             Kind::People => self.crawl.play(self, stage, gateway, tally, seed),
+            Kind::Mirror => mirror::play(self, stage, gateway, tally),
             Kind::Capacity => self.climb(stage, gateway, tally, seed),
             _ => tally.watch(stage, gateway, load, || self.wait()),
         }
@@ -317,8 +327,15 @@ mod tests {
 
     #[test]
     fn a_mistyped_row_is_refused() {
-        for text in ["", "clam", "calm,rat=3", "calm,rate=0", "blackout,dark=100", "people,die=20"]
-        {
+        for text in [
+            "",
+            "clam",
+            "calm,rat=3",
+            "calm,rate=0",
+            "blackout,dark=100",
+            "people,die=20",
+            "people,crawl=0x",
+        ] {
             assert!(text.parse::<Row>().is_err(), "{text}");
         }
     }
