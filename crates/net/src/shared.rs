@@ -3,7 +3,8 @@
 use std::sync::{Arc, Mutex};
 
 use sectionstore_protocol::io::Source;
-use sectionstore_protocol::{PublicKey, wire};
+use sectionstore_protocol::wire::Repeats;
+use sectionstore_protocol::{PublicKey, Time, wire};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
@@ -51,9 +52,11 @@ pub struct Shared {
     pub scope: Scope,
     /// Our notes that are on their way.
     pub notes: TaskTracker,
+    pub repeats: Mutex<Repeats>,
     /// The bytes are only those of closed connections.
     pub counted: Mutex<Stats>,
     meter_read_at: Mutex<Instant>,
+    bound_at: Instant,
 }
 
 impl Shared {
@@ -87,11 +90,18 @@ impl Shared {
             batching,
             scope: Scope::default(),
             notes: TaskTracker::new(),
+            repeats: Mutex::default(),
             counted: Mutex::default(),
             meter_read_at: Mutex::new(Instant::now()),
+            bound_at: Instant::now(),
             config,
         };
         Ok((shared.into(), queues))
+    }
+
+    /// The transport's own clock.
+    pub fn now(&self) -> Time {
+        Time(self.bound_at.elapsed())
     }
 
     /// On whose account a `frame` passes a limit, in an exchange that the peer of `conn` has begun.

@@ -6,7 +6,7 @@ use std::ops::{AddAssign, Sub};
 
 use sectionstore_protocol::io::CallId;
 use sectionstore_protocol::wire::{
-    Call, MAX_CONTROL_BYTES, Note, NoteBody, Priority, Reply, Request, Response, custody,
+    Call, MAX_CONTROL_BYTES, Note, NoteBody, Priority, Reply, Request, Response, Sending, custody,
     max_message_bytes,
 };
 use sectionstore_protocol::{Params, PublicKey, codec};
@@ -92,6 +92,8 @@ pub struct Envelope {
     pub(crate) receiver: PublicKey,
     /// Which call of which of the caller's lives a reply belongs to.
     pub(crate) call: Option<(u32, CallId)>,
+    /// The same for a note, whose sender hears what becomes of it.
+    pub(crate) sending: Option<(u32, Sending)>,
 }
 
 impl Envelope {

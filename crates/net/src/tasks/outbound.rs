@@ -173,19 +173,24 @@ async fn ask(
     Ok(reply)
 }
 
-/// Sends a note in the background, or drops it if too many wait for that peer.
+/// Sends a note in the background, or drops it if it is a needless repeat, or too many wait for that peer.
 pub fn notify(shared: &Arc<Shared>, to: Peer, note: Note) {
     let session = shared.peers.session(to.key);
     let Ok(turn) = session.notes.clone().try_acquire_owned() else {
         lock(&shared.counted).refused += 1;
         return;
     };
+    let Some(sending) = lock(&shared.repeats).admit(shared.now(), &to, &note) else { return };
     let sender = shared.clone();
     shared.scope.spawn(shared.notes.track_future(async move {
         let limit = note_timeout(codec::encoded_len(&note));
         let sent = timeout(limit, notify_peer(&sender, &session, &to, note)).await;
-        if let Err(fault) = sent.unwrap_or(Err(Fault::Slow)) {
-            debug!(peer = ?to.key, "a note is lost: {fault}");
+        match sent.unwrap_or(Err(Fault::Slow)) {
+            Ok(()) => lock(&sender.repeats).arrived(sending),
+            Err(fault) => {
+                debug!(peer = ?to.key, "a note is lost: {fault}");
+                lock(&sender.repeats).lost(sending);
+            }
         }
         drop(turn);
     }));

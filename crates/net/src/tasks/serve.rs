@@ -46,6 +46,7 @@ pub fn adopt(
         return connection.close(alpn::TOO_OLD, b"upgrade sectionstore");
     };
     let session = shared.peers.session(PublicKey(*connection.remote_id().as_bytes()));
+    lock(&shared.repeats).reconnected(&session.key);
     let (dialled, is_node) = (connection.side().is_client(), shared.config.role == PartyRole::Node);
     let preferred = dialled == (shared.key < session.key);
     // Nobody asks a client anything, so its connections share no turns. It may have 25,000 to list.

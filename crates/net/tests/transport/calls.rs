@@ -76,11 +76,25 @@ async fn notes_to_a_dead_peer_are_bounded_and_hold_up_no_others() {
     let (mut sender, mut live) = (Party::node(0).await, Party::node(1).await);
     let hole = std::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
     let dead = peer_at(2, vec![hole.local_addr().unwrap()]);
-    for _ in 0..1000 {
-        sender.transport.execute(NetOp::Notify { to: dead.clone(), note: note() });
+    for number in 0..1000 {
+        sender.transport.execute(NetOp::Notify { to: dead.clone(), note: numbered_note(number) });
     }
     assert!(sender.transport.stats().refused > 500);
     sender.transport.execute(NetOp::Notify { to: live.peer.clone(), note: note() });
     let Incoming::Note(from, received) = live.next().await else { panic!() };
     assert_eq!((from, received), (sender.peer.key, note()));
+}
+
+#[tokio::test]
+async fn copies_of_a_note_that_is_on_its_way_are_not_sent() {
+    let (mut sender, mut receiver) = (Party::node(0).await, Party::node(1).await);
+    let to = receiver.peer.clone();
+    for _ in 0..100 {
+        sender.transport.execute(NetOp::Notify { to: to.clone(), note: numbered_note(1) });
+    }
+    for number in [1, 2] {
+        let Incoming::Note(_, received) = receiver.next().await else { panic!() };
+        assert_eq!(received, numbered_note(number));
+        sender.transport.execute(NetOp::Notify { to: to.clone(), note: numbered_note(2) });
+    }
 }

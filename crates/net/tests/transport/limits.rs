@@ -324,7 +324,8 @@ async fn the_notes_that_a_stranger_draws_do_not_use_up_the_ration_for_a_members_
     let mut limited = Party::new(Config { upload: Some(SLOW), ..config(0) }).await;
     let (mut stranger, start) = (Party::node(1).await, Instant::now());
     for answered in 1..=100 {
-        limited.transport.execute(NetOp::Notify { to: stranger.peer.clone(), note: note() });
+        let note = numbered_note(answered);
+        limited.transport.execute(NetOp::Notify { to: stranger.peer.clone(), note });
         stranger.next().await;
         let allowed = SLOW * start.elapsed().as_secs() + 500;
         assert!(answered * 10 <= allowed, "a stranger's notes have passed the limit");
@@ -337,9 +338,10 @@ async fn a_members_votes_do_not_pass_a_download_limit() {
     let mut limited = Party::new(Config { download: Some(SLOW), ..config(0) }).await;
     let (mut member, start) = (Party::node(1).await, Instant::now());
     limited.transport.set_members([member.peer.key].into());
-    let note = Note { body: NoteBody::Suspect(vec![Address([0; 32]); 8000]), ..note() };
     for heard in 1..=12 {
-        member.transport.execute(NetOp::Notify { to: limited.peer.clone(), note: note.clone() });
+        let body = NoteBody::Suspect(vec![Address([0; 32]); 8000]);
+        let note = Note { body, ..numbered_note(heard) };
+        member.transport.execute(NetOp::Notify { to: limited.peer.clone(), note });
         limited.next().await;
         let allowed = (SLOW + SLOW / 8) * start.elapsed().as_secs() + 2_400_000;
         assert!(heard * 256_000 <= allowed, "a member's notes have passed the limit");

@@ -47,6 +47,11 @@ pub fn note() -> Note {
     Note { tip: Tip::default(), body: NoteBody::Ahead }
 }
 
+/// The transport takes none of these for a repeat of another.
+pub fn numbered_note(generation: u64) -> Note {
+    Note { tip: Tip { generation, ..Tip::default() }, ..note() }
+}
+
 pub async fn until(mut condition: impl FnMut() -> bool) {
     let met = async {
         while !condition() {

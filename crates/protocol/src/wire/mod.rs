@@ -7,6 +7,7 @@
 //! [`Request::Map`]. So a correction never echoes a payload and never causes another one.
 
 pub mod custody;
+mod repeats;
 mod verified;
 mod versions;
 
@@ -19,6 +20,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use repeats::{Repeats, Sending};
 pub use verified::{Verified, verify_ahead};
 pub use versions::Versioned;
 

@@ -234,8 +234,10 @@ impl Target {
         Arc::make_mut(&mut certified).header = draft.header;
         let entry = Entry { certified, change: draft.change };
         let tip = Tip { prefix: Prefix::ROOT, generation: u64::MAX };
-        let note = Note { tip, body: NoteBody::Decided { entry, contacts: Vec::new() } };
+        let mut note = Note { tip, body: NoteBody::Decided { entry, contacts: Vec::new() } };
         loop {
+            // The transport would leave a mere repeat out.
+            note.tip.generation -= 1;
             stranger.execute(NetOp::Notify { to: self.node.clone(), note: note.clone() });
             self.sent[2].fetch_add(1, Relaxed);
             sleep(PAUSE).await;

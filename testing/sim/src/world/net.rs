@@ -93,15 +93,35 @@ impl World {
                 }
             }
             NetOp::Reply { id, reply } => self.answer(from, id, reply),
-            NetOp::Notify { to, note } => {
-                let note = match self.host(from).liar {
-                    Some(_) => self.lie(from, |liar, cx| liar.note(cx, to.key, note)).0,
-                    None => Some(note),
-                };
-                if let (Some(note), Ok(Some(host))) = (note, self.dial(from, &to)) {
-                    self.send(self.envelope(from, (host, to.key), Message::Note(note)));
-                }
-            }
+            NetOp::Notify { to, note } => self.notify(from, &to, note),
+        }
+    }
+
+    /// A liar repeats itself as often as it likes.
+    fn notify(&mut self, from: HostId, to: &Peer, note: Note) {
+        let (now, life) = (self.now, self.host(from).life);
+        let is_liar = self.host(from).liar.is_some();
+        let note = match is_liar {
+            true => self.lie(from, |liar, cx| liar.note(cx, to.key, note)).0,
+            false => Some(note),
+        };
+        let (Some(note), Ok(Some(host))) = (note, self.dial(from, to)) else { return };
+        let sending = self.process(from).repeats.admit(now, to, &note);
+        if sending.is_some() || is_liar {
+            let mut envelope = self.envelope(from, (host, to.key), Message::Note(note));
+            envelope.sending = sending.map(|sending| (life, sending));
+            self.send(envelope);
+        }
+    }
+
+    /// Tells the sender of a note whether it `has_arrived`.
+    fn end_note(&mut self, envelope: &Envelope, has_arrived: bool) {
+        let host = self.host_mut(envelope.from);
+        let sending = envelope.sending.filter(|(life, _)| *life == host.life);
+        match (sending, &mut host.process) {
+            (Some((_, sending)), Some(process)) if has_arrived => process.repeats.arrived(sending),
+            (Some((_, sending)), Some(process)) => process.repeats.lost(sending),
+            _ => {}
         }
     }
 
@@ -160,6 +180,7 @@ impl World {
             sender: self.host(from).key,
             receiver: asked.key,
             call: asked.call,
+            sending: None,
         });
         if delay.is_zero() {
             self.send(envelope);
@@ -212,7 +233,8 @@ impl World {
             Message::Reply(_) => panic!("a reply needs a call"),
         };
         let (sender, (to, receiver)) = (self.host(from).key, to);
-        Box::new(Envelope { from, to, kind, priority, message, sender, receiver, call: None })
+        let (call, sending) = (None, None);
+        Box::new(Envelope { from, to, kind, priority, message, sender, receiver, call, sending })
     }
 
     /// The call that `envelope` is the request or the reply of, if it has not ended.
@@ -239,7 +261,7 @@ impl World {
             return;
         }
         if !self.count_traffic(&envelope, weight) {
-            return;
+            return self.end_note(&envelope, false);
         }
         self.trace.mix([from.0.into(), to.0.into(), kind as u64, bytes]);
         self.trace.tell(Detail::Messages, self.now, format_args!("{from:?}>{to:?} {message:?}"));
@@ -318,6 +340,7 @@ impl World {
         }
         let mut open_cuts = self.net.cuts.iter().filter(|cut| cut.healed.is_none());
         if lost || open_cuts.any(|cut| cut.blocks(envelope.from, envelope.to)) {
+            self.end_note(&envelope, false);
             return self.trace.tell(Detail::Messages, self.now, format_args!("lost"));
         }
         if self.rng.f64() < conditions.duplication {
@@ -328,10 +351,12 @@ impl World {
     }
 
     pub(super) fn arrive(&mut self, envelope: Envelope) {
-        let Envelope { from, to, kind, priority, message, sender, receiver, call } = envelope;
-        let (now, host) = (self.now, self.host_mut(to));
+        let host = self.host(envelope.to);
+        self.end_note(&envelope, host.process.is_some() && host.key == envelope.receiver);
+        let Envelope { from, to, kind, priority, message, sender, receiver, call, .. } = envelope;
+        let (now, life, host) = (self.now, self.host(from).life, self.host_mut(to));
         let Some(process) = host.process.as_mut().filter(|_| host.key == receiver) else { return };
-        process.note_connection(now, from);
+        process.note_connection(now, from, life, &sender);
         let (lie, delay) = match host.liar {
             Some(_) => self.lie(to, |liar, cx| liar.hear(cx, sender, &message)),
             None => (None, Duration::ZERO),
