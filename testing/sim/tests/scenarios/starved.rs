@@ -318,3 +318,31 @@ fn a_section_that_grows_on_a_starved_machine_goes_on_deciding() {
         assert!(gap < secs(30), "nothing was decided for {gap:?}");
     }
 }
+
+#[test]
+fn a_large_section_admits_a_stream_of_joins_by_at_most_an_entry_a_second() {
+    let mut world = one_section(0, 25, 40);
+    world.run_for(secs(10));
+    let mut add = |_| {
+        world.run_for(millis(250));
+        world.add_node()
+    };
+    let joiners = Vec::from_iter((0..20).map(&mut add));
+    world.run_until("all are adults", secs(60), |w| joiners.iter().all(|node| w.is_adult(*node)));
+    let section = root(&world);
+    let since = joiners.iter().map(|node| section.members[&world.address(*node)].since);
+    let entries = BTreeSet::from_iter(since).len();
+    assert!(entries <= 6, "{entries} entries");
+}
+
+/// The request can make no entry, so it is offered every second or so for the whole minute.
+#[test]
+fn a_note_that_has_arrived_is_repeated_ever_more_rarely() {
+    let mut world = one_section(0, 7, 12);
+    let (leaver, elder) = (world.plain_adults(&root(&world))[0], elders(&world)[0]);
+    world.drop_messages(|e| proposed(e).is_some());
+    let asked = world.record(move |e| (e.from, e.to) == (leaver, elder) && e.is_member_request());
+    world.leave(leaver);
+    world.run_for(secs(60));
+    assert!((5..=10).contains(&asked.count()), "{} requests", asked.count());
+}
