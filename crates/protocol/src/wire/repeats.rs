@@ -47,7 +47,7 @@ struct Last {
     sending: Sending,
     /// How many of its copies have arrived.
     arrivals: u32,
-    /// While it is on its way: when the transport gives it up.
+    /// While it is on its way: until when no copy follows it.
     deadline: Option<Time>,
     holds_until: Time,
 }
@@ -78,7 +78,7 @@ impl Repeats {
         let arrivals = last.map_or(0, |last| last.arrivals);
         let wait = wait(&note.body, arrivals);
         let sending = Sending { to: to.key, subject, note: hash, began: now, wait };
-        let deadline = Some(now + note_timeout(codec::encoded_len(note)));
+        let deadline = Some(now + patience(note));
         sent.insert(subject, Last { sending, arrivals, deadline, holds_until: now });
         Some(sending)
     }
@@ -122,6 +122,15 @@ impl Repeats {
 impl Last {
     fn holds(&self, now: Time) -> bool {
         now < self.deadline.unwrap_or(self.holds_until)
+    }
+}
+
+/// How long no copy follows `note` while that is on its way: until the transport gives it up.
+fn patience(note: &Note) -> Duration {
+    match note.body {
+        // Its sender paces those by its uplink, and sends a few just as the first are about to be given up.
+        NoteBody::Consensus(Message::Proposal(_)) => Duration::ZERO,
+        _ => note_timeout(codec::encoded_len(note)),
     }
 }
 
