@@ -23,6 +23,9 @@ const GIVE_UP_AFTER: u32 = 2 * INACTIVE_AFTER;
 /// Ticks after which an elder lets others seat a successor that it cannot reach. One that is dead has been
 /// removed by then, and one that answers only the others must have no veto.
 const ALLOW_AFTER: u32 = 20;
+/// One that is still catching up cannot sign, so only one tick in so many counts against it. Each entry that ranked such
+/// adults last would put the next ones further behind. Not none, as anyone can claim to be behind.
+const WHILE_BEHIND: u32 = 4;
 
 #[derive(Debug, Default)]
 pub struct Inactivity {
@@ -54,7 +57,11 @@ impl Inactivity {
             *awaited = awaited.saturating_add(1);
             liveness.check(cx, address);
             liveness.hasten(cx, address, pending_changes.awaits_split());
-            if cx.section.key_of(&address).is_some_and(|key| liveness.answers(cx.now, &key)) {
+            let counts = |key| {
+                liveness.answers(cx.now, &key)
+                    && (!liveness.is_behind(&key) || awaited.is_multiple_of(WHILE_BEHIND))
+            };
+            if cx.section.key_of(&address).is_some_and(counts) {
                 let ticks = self.ticks.entry(address).or_default();
                 *ticks = ticks.saturating_add(1);
             }

@@ -60,7 +60,7 @@ impl Node {
             }
             Part::ListSearch => self.list_search.handle_reply(id, result),
             Part::Liveness => {
-                let member = self.liveness.handle_reply(cx, id, result.is_ok())?;
+                let member = self.liveness.handle_reply(cx, id, tip)?;
                 if let Response::Pong { contacts, .. } = result.ok()?.response
                     && tip == Some(cx.out.tip)
                 {

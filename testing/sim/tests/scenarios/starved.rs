@@ -346,3 +346,15 @@ fn a_note_that_has_arrived_is_repeated_ever_more_rarely() {
     world.run_for(secs(60));
     assert!((5..=10).contains(&asked.count()), "{} requests", asked.count());
 }
+
+/// The founder's uplink is full of states for them, so they fall behind, and their "ready" is for old slots.
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+fn a_founder_ranks_nobody_last_in_a_crowd_that_is_still_catching_up() {
+    for seed in [13, 15] {
+        let world = World::grown(Setup { zones: 5, ..Setup::new(seed).sections(13, 24, 16) }, 260);
+        for section in world.sections() {
+            assert_eq!(section.members.keys().filter(|it| section.is_ranked_last(it)).count(), 0);
+        }
+    }
+}
