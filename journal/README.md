@@ -73,6 +73,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [newcomer.md](newcomer.md) | A new engineer explains the system from its documents, and makes one change. |
 | [failure-detection.md](failure-detection.md) | Finding the dead without feeding on load. |
 | [starved.md](starved.md) | What happens when nodes share too little processor time. |
+| [repeats.md](repeats.md) | No note is repeated faster than it can be answered, and joins are gathered. |
 | [churn-cost.md](churn-cost.md) | The packets that connections cost, and patience with members that answer late. |
 | [maps.md](maps.md) | Finding any section, and proving it. |
 | [tables.md](tables.md) | One table of speeds, and one routing table. |
