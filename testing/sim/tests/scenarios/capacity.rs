@@ -233,7 +233,6 @@ fn a_newcomer_with_a_small_disk_is_promoted_with_a_radius_that_fits() {
 
 /// The least radius brings it about ten chunks, and it has room for two.
 #[test]
-#[should_panic(expected = "it is a holder of chunks that it has no room for")]
 fn a_newcomer_that_is_too_small_for_the_least_radius_leaves_no_chunk_short() {
     let mut world = one_section(42, 4, 10);
     let chunks = world.stock(10_000, LEN);
@@ -242,6 +241,8 @@ fn a_newcomer_that_is_too_small_for_the_least_radius_leaves_no_chunk_short() {
     world.run_for(World::REPAIR_TIME);
     let lacks = |it| world.holders(it).contains(&newcomer) && !world.disk(newcomer).has(it);
     assert!(!chunks.iter().any(lacks), "it is a holder of chunks that it has no room for");
+    world.set_capacity(newcomer, 100 * footprint(LEN as u32));
+    world.run_until("it is promoted once it has room", secs(120), |w| w.is_adult(newcomer));
 }
 
 /// Two chunks take 70% of it, and a third does not fit.
@@ -477,18 +478,24 @@ fn a_newcomer_with_the_least_radius_is_promoted_after_a_merge() {
     let (section, client) = (world.sections()[1].clone(), world.add_client());
     let newcomer = world.add_node_under(section.prefix());
     world.kill(newcomer);
-    // It has room for 20 chunks. These 60 stand for a section that has some thousand times that.
+    // These 60 stand for a section that has a thousand times that. They lie within the least radius of the
+    // merged section, and barely fit, so that the newcomer first cuts its radius to less than that.
     let around = Prefix::of(&world.address(newcomer), 10);
     for _ in 0..60 {
         let chunk = std::iter::repeat_with(|| world.new_chunk(16)).find(|c| around.covers(&c.0));
         world.write(client, chunk.unwrap()).unwrap();
     }
     world.run_for(secs(60));
-    world.set_capacity(newcomer, 20 * footprint(16));
+    world.set_capacity(newcomer, 66 * footprint(16));
     let asks = world.record(move |e| e.from == newcomer && e.is_member_request());
     let late = world.drop_messages(move |e| e.from == newcomer && e.is_member_request());
     world.restart(newcomer);
     world.run_until("it asks for its promotion", secs(120), |_| asks.count() > 0);
+    let is_too_small = |e: &Envelope| {
+        matches!(body(e), Some(NoteBody::MemberRequest(it))
+            if matches!(it.intent, Intent::Serve(radius) if radius < Radius::least(Prefix::ROOT)))
+    };
+    assert!(asks.take().iter().all(is_too_small), "the merged section could grant its radius");
 
     let leavers = world.plain_adults(&section)[..3].to_vec();
     see_off(&mut world, &leavers);

@@ -114,7 +114,8 @@ pub struct Repair {
     longest_delay: Time,
     /// While a purge's list is missing, until when nothing is compared or fetched.
     way_for_purges: Option<Time>,
-    demoted: bool,
+    /// Whether it stays a newcomer while it lacks room for a holder's copies.
+    needs_room: bool,
 }
 
 impl Repair {
@@ -145,7 +146,7 @@ impl Repair {
             spare_delay: None,
             longest_delay: cx.now,
             way_for_purges: None,
-            demoted: false,
+            needs_room: false,
         }
     }
 
@@ -166,7 +167,8 @@ impl Repair {
     }
 
     /// Whether the node has all that it would keep and can get. One that has no room for the rest may
-    /// still be of use to a section that is full; but not if it has been demoted.
+    /// still be of use to a section that is full, unless it has been demoted. In any other it would
+    /// only displace a holder that has room.
     ///
     /// The spares count too. An adult that lacks them has pushed back one that has them, and the next
     /// death nearby would make it a holder with gigabytes to fetch.
@@ -177,7 +179,7 @@ impl Repair {
         self.stale_since.is_none()
             && !self.neighbours.is_dirty()
             && self.fetcher.has_all()
-            && !(self.demoted && self.shortfall().lacks_room)
+            && !(self.needs_room && self.shortfall().lacks_room)
             && close.clone().any(|(_, neighbour)| neighbour.heard)
             // Four neighbours could be all who have some chunk, so fewer than that may be unheard.
             && close.clone().filter(|(_, neighbour)| !neighbour.heard).count() < RECEIPTS
@@ -194,7 +196,8 @@ impl Repair {
 
     pub fn handle_section(&mut self, cx: &mut Context, storage: &mut Storage) {
         self.fetcher.fellows.handle_section(cx);
-        self.demoted = cx.section.demoted().any(|address| *address == cx.address);
+        self.needs_room = cx.section.demoted().any(|address| *address == cx.address)
+            || !cx.section.is_adult(&cx.address) && !cx.section.is_tight(cx.network.params());
         if self.has_returned && !self.neighbours.is_adult() && cx.section.is_adult(&cx.address) {
             self.rejoin_grace = Some(cx.now + REJOIN_GRACE);
         }
