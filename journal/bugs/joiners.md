@@ -67,3 +67,23 @@ No message has changed. A source of 0.4.0 serves a newcomer's less pressing requ
 
 **Other dice.** A first version put old entries off for every newcomer. Four distant scenarios then failed, and were not traced. In `s38_no_section_loses_its_quorum_with_a_zone` one zone had more than f seats of a section, which may be [P13](zone-and-one-more.md).
 The others were `verdicts_that_are_taken_back_one_by_one_…` with five entries for four, `nodes_and_clients_that_slept_through_a_merge_…` and `s26_after_thirty_crowded_deaths_few_fifth_copies_…`.
+
+## The third attempt
+
+For 0.6.0, [notes are no longer repeated needlessly](../repeats.md), and the second attempt's patch was tried on top of that. **`joiners` still fails, and the patch is still not applied.** It has been brought up to date.
+Each row is one run at seed 83117, on two or three cores of a machine with a load of 60 to 250. The seed does not fix the addresses, so the draws differ.
+
+| code | adults and newcomers in each half, after the deaths | promise 5 held within | newcomers left at the end |
+|---|---|---|---|
+| before | 10 and 26; 13 and 24 | 63 s | 42 |
+| fewer repeats | 9 and 25; 14 and 25 | 48 s | 36 |
+| and the patch | 17 and 23; 6 and 27 | 86 s | 27: the first half was done after 129 s, and nobody of the second |
+
+**The links can carry these draws, narrowly.** A half has 600 chunks, and its links serve only that half. In the last run its 27 newcomers were to keep 600 × 11 × 27 / 33 = 5,400 copies, or 92 MB.
+Its 33 links carry 209 MB in the 211 s that there are. But a full link carried 20 KB/s of chunks, so those copies need 139 s. Admission takes 20 s more, and repair and the first promotions' extra chunks about 25.
+
+**Repeats were never what held the crowd up.** With fewer of them, an old adult sent 0.3 KB/s of votes, reports and "ready" after the deaths, beside 11 of chunks, 4 of old entries and 2 of lists. A newcomer's link carried 21 of its 30 KB/s, and 11 of that were chunks.
+With the patch, the hard half's newcomers sent about 20 KB/s of chunks, while the other half's links were idle.
+
+In the simulator the last promotion came after 199 s before, 188 s with fewer repeats, and 187 s with the patch too. The patch again failed `s26_last_copies_go_first_and_few_chunks_are_in_flight`, with 42 of 154 copies early.
+That test depends on its draw: of four other seeds, it failed at two with the patch, and at one without, where another gave no result.

@@ -24,3 +24,8 @@ There only the elder was starved, while in the check those who probed it were to
 - Leavers could ask less. One that is a newcomer made 1,600 calls a second. By reading, it asks for a proof of each extra copy every five seconds, and makes up to three more calls for each that a holder lacks.
   Backing off would delay the leavers, who [take minutes](leavers-starve-their-proofs.md) on slow links already.
 - A member's probe could overtake its other requests in the queue to the state machine. It was not shown that probes waited there, and not in the socket or for the processor.
+
+## Again for 0.6.0
+
+With [needless repeats left out](../repeats.md), the test's elder is still removed, 11 s after the others begin to leave. It can handle 33 messages a second. In the first second it gets 166 requests for proofs, 43 comparisons
+and 32 notes, none of them a repeat. With the answers, that is 13 s of work. So a cure must bound what a leaver first asks of one prover. That was not built.

@@ -53,3 +53,8 @@ Two runs of the [outside check](../outside-checks.md), both at seed 303, met oth
 ## The abort
 
 Three nodes panicked inside noq 1.6 under a setting that has since been taken out ([packets.md](../packets.md)). Tracing that has found a worse one, and [both are fixed](acknowledgments-overflow-a-packet.md).
+
+## Again for 0.6.0
+
+[Leaving needless repeats out](../repeats.md) does not shorten the test's first stall, which lasts 44.9 s either way. Handshakes fill that queue, and not notes.
+With [a patch](../patches/applicant-awaits-answers.patch), an applicant asks no elder that still owes an answer, and takes answers for 9 s. The stall then lasted 44.2 s, so the patch was not kept.

@@ -47,3 +47,7 @@ By reading, an honest member that passes its ration, as with large drafts under 
 - An allowance that is lowered below what has been used stops the node without handing over, as switching it off would ([allowance.md](../allowance.md#limits)).
 - A gateway that is short of processor time refuses new reads beside slow downloads ([slow-readers.md](../slow-readers.md#limits)). The refusal is explicit.
 - A lying proposer could seat up to f successors that had just died ([since fixed](liar-seats-a-dead-successor.md)).
+
+## Again for 0.6.0
+
+With [needless repeats left out](../repeats.md), the test's starved node is still removed. Nothing else was tried.
