@@ -12,7 +12,8 @@ pub enum Message {
     /// The sender has started the height in order to decide this draft. A proposer that has no
     /// draft of its own proposes this one.
     Work(Draft),
-    /// The sender wants a height, even an empty one, to see who still votes.
+    /// The sender wants a height, even an empty one, to see who still votes. If the slot is filled, it
+    /// wants the receiver's vote in it.
     Heartbeat(Slot),
     /// A round's proposal. Any elder may pass it on.
     Proposal(Proposal),

@@ -171,7 +171,7 @@ impl From<&NoteBody> for Kind {
             NoteBody::Report(_) => Self::Report,
             NoteBody::Ready(_) => Self::Ready,
             NoteBody::MemberRequest(_) | NoteBody::Leaving => Self::MemberRequest,
-            NoteBody::Suspect(_) => Self::Suspect,
+            NoteBody::Suspect(_) | NoteBody::Withdrawn(_) => Self::Suspect,
             NoteBody::Equivocation(_) => Self::Equivocation,
             NoteBody::Merge => Self::Merge,
             NoteBody::Decided { .. } => Self::Decided,

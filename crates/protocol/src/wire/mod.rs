@@ -11,6 +11,7 @@ mod repeats;
 mod verified;
 mod versions;
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
@@ -28,8 +29,8 @@ use crate::chunk::{BadChunk, Chunk, Slice};
 use crate::contact::NodeInfo;
 use crate::crypto::Statement;
 use crate::history::{
-    Candidate, Certified, Entry, Equivocation, Generation, Invalid, Join, MemberRequest, Report,
-    Slot, Summons, Tip,
+    Candidate, Certified, Entry, Equivocation, Generation, Invalid, Join, MemberRequest,
+    Observation, Report, Slot, Summons, Tip,
 };
 use crate::map::Correction;
 use crate::names::{Name, StampedVersion};
@@ -268,8 +269,9 @@ pub enum Response {
     Contacts(Vec<Contact>),
     /// The request will be considered. Only the history says whether it was granted.
     Noted,
-    /// What the elder holds of the caller's votes for the entry after the reply's tip.
-    /// An honest one has five messages at most, and then a [`consensus::Message::Restored`] if its journal is a copy.
+    /// What the elder holds of the caller's votes for the entry after the reply's tip, and the
+    /// proposal and polka on which the caller may have given votes to a collector.
+    /// An honest one has seven messages at most, and then a [`consensus::Message::Restored`] if its journal is a copy.
     OwnVotes(
         #[serde(deserialize_with = "crate::codec::at_most::<32, _, _>")] Vec<consensus::Message>,
     ),
@@ -401,6 +403,9 @@ pub enum NoteBody {
     Refounded(Arc<Certified>),
     /// To whoever probes the sender, or answers its probe: a lookup at the sender shows a fork.
     Forked,
+    /// Between elders: a collector may hold a report with these accusations, by which its signer no longer
+    /// stands. From protocol 6.
+    Withdrawn(BTreeSet<Observation>),
 }
 
 /// A holder's statement that it has a chunk on disk.

@@ -19,6 +19,7 @@
 //! that they are behind.
 
 mod ballots;
+mod collector;
 mod confirm;
 mod engine;
 mod gossip;
@@ -36,6 +37,7 @@ mod vote_recovery;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+pub use collector::collects;
 use confirm::Confirmations;
 use gossip::Uplink;
 use height::Height;
@@ -54,6 +56,9 @@ use crate::{Address, Network, PublicKey, Time};
 
 /// All that an elder sends in a first round: work or a proposal, and two votes, with one to spare.
 const EARLY_PER_ELDER: usize = 4;
+
+/// An answer to a starting elder has its latest vote, those among the early messages, a polka and a proposal.
+const OWN_VOTES_MESSAGES: usize = 1 + EARLY_PER_ELDER + 2;
 
 /// What the voter tells its owner.
 #[derive(Clone, Debug)]
@@ -90,7 +95,6 @@ pub struct Voter {
     held_since: Option<Time>,
     confirmations: Confirmations,
     missed_votes: MissedVotes,
-    absent: BTreeSet<PublicKey>,
     events: VecDeque<VoterEvent>,
 }
 
@@ -110,7 +114,6 @@ impl Voter {
             held_since: is_held.then_some(cx.now),
             confirmations: Confirmations::default(),
             missed_votes: MissedVotes::new(cx.now),
-            absent: BTreeSet::new(),
             events: VecDeque::new(),
         };
         voter.advance(cx);
@@ -132,7 +135,7 @@ impl Voter {
         let mut next = Height::new(cx, &mut self.log, Vec::new());
         let failed = cx.section.certified.as_ref().map_or(0, |last| last.certificate.round);
         (next.lag, next.uplink) = (self.height.lag, self.height.uplink.next(failed));
-        next.allowed = self.height.allowed;
+        (next.allowed, next.absent) = (self.height.allowed, self.height.absent.clone());
         let ended = std::mem::replace(&mut self.height, next);
         let attended = ended.was_attended();
         let mut missing = self.recent_votes.close(cx, &mut self.log, ended.into_ballots());
@@ -182,6 +185,9 @@ impl Voter {
         match request {
             Request::OwnVotes => {
                 let mut messages = self.latest_votes_of(cx.network, from.key);
+                if cx.section.authority.has(&from.key) {
+                    messages.extend(self.height.causes(cx));
+                }
                 messages.extend(self.is_copy.then(|| Message::Restored(self.height.slot())));
                 cx.out.reply(id, Response::OwnVotes(messages));
             }
@@ -227,7 +233,7 @@ impl Voter {
 
     /// The owner has work for this slot. Cheap, and harmless to repeat.
     pub fn wake(&mut self, cx: &mut Context) {
-        if self.height.wake(cx, &self.absent) {
+        if self.height.wake(cx) {
             self.advance(cx);
         }
     }
@@ -252,14 +258,19 @@ impl Voter {
                 let error = format!("its own proposal is invalid: {invalid}");
                 self.events.push_back(VoterEvent::Failed(error));
             }
-            self.height.offer(cx, &mut self.log, draft.and_then(Result::ok), &self.absent);
+            self.height.offer(cx, &mut self.log, draft.and_then(Result::ok));
             self.advance(cx);
         }
     }
 
     /// Names the elders that the failure detector cannot reach, so as not to wait for them.
     pub fn set_absent(&mut self, absent: BTreeSet<PublicKey>) {
-        self.absent = absent;
+        self.height.absent = absent;
+    }
+
+    /// The elders that are to get a report or "ready" after so many `waits` in vain, unless all are.
+    pub fn audience(&self, cx: &Context, waits: usize) -> Option<BTreeSet<PublicKey>> {
+        collector::audience(cx, &self.height.absent, waits)
     }
 
     /// Names the successors that a proposal for this slot may seat without their "ready".
@@ -279,7 +290,7 @@ impl Voter {
 
     /// The seats that can be reached, but have cast no vote in several heights.
     pub fn silent(&self) -> Vec<Address> {
-        self.missed_votes.silent(&self.absent)
+        self.missed_votes.silent(&self.height.absent)
     }
 
     /// Why this elder does not vote, or why its votes decide nothing.
@@ -334,9 +345,10 @@ impl Voter {
             Ok(Reply { response: Response::OwnVotes(mut messages), .. }) => {
                 let mark = messages.pop_if(|last| matches!(last, Message::Restored(_)));
                 vote_recovery.answered(elder, mark.is_some());
-                for message in messages.into_iter().take(1 + EARLY_PER_ELDER) {
+                for message in messages.into_iter().take(OWN_VOTES_MESSAGES) {
                     self.route(cx, elder, message);
                 }
+                self.height.heed_causes(cx);
             }
             // The elder is down, or is starting too. It will be asked again.
             Ok(_) | Err(_) => {}
@@ -358,8 +370,12 @@ impl Voter {
     /// Does what is due.
     pub fn handle_timeout(&mut self, cx: &mut Context) {
         let alone = cx.section.authority.seats.len() == 1;
-        if self.missed_votes.take_heartbeat(cx.now, &self.absent) && !alone {
+        if self.missed_votes.take_heartbeat(cx.now, &self.height.absent) && !alone {
             self.height.send_heartbeat(cx, &mut self.log);
+        }
+        let unheard = self.missed_votes.take_asks(cx.now, &self.height.absent);
+        if let Some(slot) = self.recent_votes.latest().filter(|_| !unheard.is_empty()) {
+            self.log.send(cx, Message::Heartbeat(slot), |key| unheard.contains(key));
         }
         self.confirmations.expire(cx);
         self.advance(cx);
@@ -395,9 +411,11 @@ impl Voter {
         } else if !self.recent_votes.has(slot) {
             return Some(message);
         } else if let Message::Votes(votes) = message {
-            for voter in self.recent_votes.admit(cx, &mut self.log, &votes) {
-                self.missed_votes.excuse(&voter);
-            }
+            let age = self.recent_votes.admit(cx, &mut self.log, &votes)?;
+            votes.iter().for_each(|it| self.missed_votes.excuse(cx.section, &it.voter, age));
+        } else if matches!(message, Message::Heartbeat(_)) && collects(cx.section) {
+            let own = self.recent_votes.vote_of(cx.key.public(), slot)?;
+            self.log.send(cx, Message::Votes(vec![own]), |key| *key == from);
         }
         None
     }
@@ -418,7 +436,7 @@ impl Voter {
 
     fn advance(&mut self, cx: &mut Context) {
         if let Some(vote_recovery) = &mut self.vote_recovery {
-            vote_recovery.advance(cx, &self.absent, self.height.lag);
+            vote_recovery.advance(cx, &self.height.absent, self.height.lag);
         }
         if self.may_sign() {
             // Confirmations are signed before the height moves on. Otherwise those that have waited
@@ -426,7 +444,7 @@ impl Voter {
             if self.height.is_open() {
                 self.confirmations.sign(cx, self.height.slot());
             }
-            self.height.advance(cx, &mut self.log, &self.absent);
+            self.height.advance(cx, &mut self.log);
         }
         self.events.extend(self.height.take_error().map(VoterEvent::Failed));
         let evidence = [self.recent_votes.take_evidence(), self.height.ballots().take_evidence()];

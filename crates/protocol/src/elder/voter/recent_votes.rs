@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use super::ballots::{Ballots, is_far, voters};
+use super::ballots::{Ballots, is_far};
 use super::gossip::ring;
 use super::log::Log;
 use crate::PublicKey;
@@ -25,6 +25,8 @@ const SLOTS_KEPT: usize = 1024;
 /// So many of those may be older ones in which an elder fell silent, and then lost its seat. It may still
 /// be in that slot, with votes that nobody else has seen.
 const AWAITED_KEPT: usize = 256;
+/// More than the busiest section decides in the time that makes an elder silent.
+const SLOTS_SEARCHED: usize = 128;
 /// The rounds of a missed slot whose votes are handed in. The others have seldom needed more.
 const ROUNDS_HANDED_IN: u32 = 4;
 
@@ -88,23 +90,35 @@ impl RecentVotes {
         self.slots.iter().any(|(ballots, _)| ballots.slot == slot && ballots.has_seat(key))
     }
 
-    /// Takes late votes, and gives the elders who are thus shown to have voted in the latest slot.
+    /// The latest slot.
+    pub fn latest(&self) -> Option<Slot> {
+        self.slots.front().map(|(ballots, _)| ballots.slot)
+    }
+
+    /// A vote of `elder` in `slot`, or else in the last slot before it that has one.
+    pub fn vote_of(&self, elder: PublicKey, slot: Slot) -> Option<SignedVote> {
+        let slots = self.slots.iter().skip_while(|(ballots, _)| ballots.slot != slot);
+        let mut votes = slots.take(SLOTS_SEARCHED).flat_map(|(ballots, _)| ballots.iter());
+        votes.find(|signed| signed.voter == elder).copied()
+    }
+
+    /// Takes late votes. If they are genuine, it gives how many slots have ended since theirs.
     pub fn admit(
         &mut self,
         cx: &mut Context,
         log: &mut Log,
         votes: &[SignedVote],
-    ) -> BTreeSet<PublicKey> {
+    ) -> Option<usize> {
         for (age, (ballots, decision)) in self.slots.iter_mut().enumerate() {
             let near = votes.iter().all(|signed| !is_far(signed.vote.round, decision.round));
             if near && ballots.verify(cx.network, votes) {
                 let new: Vec<_> = votes.iter().filter(|vote| ballots.add(**vote)).collect();
                 pass_on(cx, log, ballots, *decision, new.into_iter());
                 self.evidence.extend(ballots.take_evidence());
-                return voters(votes.iter().filter(|_| age == 0));
+                return Some(age);
             }
         }
-        BTreeSet::new()
+        None
     }
 
     /// New evidence.
