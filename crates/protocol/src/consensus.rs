@@ -6,6 +6,8 @@ use crate::crypto::Statement;
 use crate::history::{Draft, SignedVote, Slot};
 use crate::{Hash, Network, SecretKey, Signature};
 
+pub use crate::elder::collects;
+
 /// What elders send each other to decide one entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {

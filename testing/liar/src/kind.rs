@@ -7,13 +7,15 @@ use sectionstore_protocol::wire::Note;
 use sectionstore_sim::liar::{self, Equivocator, Liar, Lies};
 use sectionstore_sim::secs;
 
-/// A way of lying. The first five show only in an elder.
+/// A way of lying. The first six show only in an elder.
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum Kind {
     /// Votes one way to half of the elders, and another way to the rest
     Equivocator,
     /// Answers probes, but never votes, reports or confirms
     Silent,
+    /// As a collector, keeps the others' votes to itself
+    Withholder,
     /// Never says that it is ready for a handover or a split
     NeverReady,
     /// Finds every member unreachable
@@ -40,6 +42,7 @@ impl Kind {
         match self {
             Self::Equivocator => Box::new(MisleadsHalf),
             Self::Silent => Box::new(liar::Silent),
+            Self::Withholder => Box::new(liar::Withholder::default()),
             Self::NeverReady => Box::new(liar::NeverReady),
             Self::Slanderer => Box::new(liar::Slanderer),
             Self::Replayer => Box::new(liar::Replayer::default()),

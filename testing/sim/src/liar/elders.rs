@@ -61,6 +61,26 @@ impl Liar for Silent {
     }
 }
 
+/// Proposes and votes, but passes others' votes and decided entries on only to the `shown`. So as a collector it
+/// keeps a quorum to itself, or to a few.
+#[derive(Debug, Default)]
+pub struct Withholder {
+    /// Who is told all.
+    pub shown: BTreeSet<PublicKey>,
+}
+
+impl Liar for Withholder {
+    fn note(&mut self, cx: &mut Lies, to: PublicKey, note: Note) -> Option<Note> {
+        let is_withheld = match &note.body {
+            NoteBody::Consensus(consensus::Message::Votes(votes)) => {
+                votes.iter().any(|signed| signed.voter != cx.key.public())
+            }
+            body => matches!(body, NoteBody::Decided { .. } | NoteBody::Ahead),
+        };
+        Some(note).filter(|_| !is_withheld || self.shown.contains(&to))
+    }
+}
+
 /// Never says "ready".
 #[derive(Debug)]
 pub struct NeverReady;

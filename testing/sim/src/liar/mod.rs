@@ -9,9 +9,10 @@ mod tamper;
 
 use std::time::Duration;
 
-pub use elders::{Equivocator, NeverReady, Replayer, Silent, Slanderer, Willing};
+pub use elders::{Equivocator, NeverReady, Replayer, Silent, Slanderer, Willing, Withholder};
 pub use forger::Forger;
 pub use holders::{Corrupter, Pretender, Refuser, Trickler};
+use sectionstore_protocol::consensus::collects;
 use sectionstore_protocol::history::{Section, Tip};
 use sectionstore_protocol::wire::{Note, NoteBody, Reply, Request};
 use sectionstore_protocol::{Network, PublicKey, SecretKey};
@@ -81,6 +82,11 @@ impl Lies<'_> {
 
 /// Turns the node into a liar of any kind.
 pub fn corrupt_at_random(world: &mut World, node: HostId) {
+    if collects(world.section_of(node)) && world.dice.u8(..4) == 0 {
+        let (mut shown, fifths) = (world.section_of(node).keys(), world.dice.u8(..4));
+        shown.retain(|_| world.dice.u8(..5) < fifths);
+        return world.corrupt(node, Withholder { shown });
+    }
     match world.dice.u8(..12) {
         0 => world.corrupt(node, Silent),
         1 => world.corrupt(node, NeverReady),

@@ -12,6 +12,7 @@ mod busy_names;
 mod capacity;
 mod checkers;
 mod client;
+mod collectors;
 mod dark;
 mod defaults;
 mod deleting;

@@ -71,10 +71,11 @@ fn liars_cannot_remove_a_member_for_a_pause_of_four_seconds() {
 }
 
 /// The member answers 13 of the 19 elders at every moment. `afterwards` befalls the first six as their cut ends.
-fn two_cuts_do_not_add_up(afterwards: fn(&mut World, HostId)) {
+/// The first in `order` lies.
+fn two_cuts_do_not_add_up(order: fn(&World) -> Vec<HostId>, afterwards: fn(&mut World, HostId)) {
     let mut world = one_section(1, 19, 24);
     world.run_for(secs(30));
-    let (start, sitting, member) = (world.now(), elders(&world), adults(&world)[0]);
+    let (start, sitting, member) = (world.now(), order(&world), adults(&world)[0]);
     let (liar, address) = (sitting[0], world.address(member));
     let (section, own) = (root(&world), accusation(&world, liar, member));
     let seat = |world: &World, elder| section.authority.index_of(&world.key(elder)).unwrap();
@@ -113,10 +114,17 @@ fn two_cuts_do_not_add_up(afterwards: fn(&mut World, HostId)) {
 
 #[test]
 fn one_liar_cannot_add_up_a_cut_and_another_that_follows_at_once() {
-    two_cuts_do_not_add_up(|_, _| {});
+    two_cuts_do_not_add_up(elders, |_, _| {});
 }
 
 #[test]
 fn one_liar_cannot_add_up_two_cuts_if_the_first_accusers_restart() {
-    two_cuts_do_not_add_up(World::restart);
+    two_cuts_do_not_add_up(elders, World::restart);
+}
+
+/// Only their neighbours have seen the first six reports too.
+#[test]
+fn a_lying_collector_cannot_add_up_two_cuts() {
+    two_cuts_do_not_add_up(in_turn, |_, _| {});
+    two_cuts_do_not_add_up(in_turn, World::restart);
 }

@@ -51,6 +51,14 @@ pub fn elders(world: &World) -> Vec<HostId> {
     world.elders(&root(world))
 }
 
+/// The same, in the order in which they propose. The first is the slot's collector.
+pub fn in_turn(world: &World) -> Vec<HostId> {
+    let mut sitting = elders(world);
+    let first = root(world).generation as usize % sitting.len();
+    sitting.rotate_left(first);
+    sitting
+}
+
 /// The other adults of the only section.
 pub fn adults(world: &World) -> Vec<HostId> {
     world.plain_adults(&root(world))
