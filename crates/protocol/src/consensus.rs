@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::crypto::Statement;
 use crate::history::{Draft, SignedVote, Slot};
+use crate::wire::Short;
 use crate::{Hash, Network, SecretKey, Signature};
 
 pub use crate::elder::collects;
@@ -23,6 +24,8 @@ pub enum Message {
     Votes(Vec<SignedVote>),
     /// The sender's journal is a copy or lacks votes, and it would have this slot filled without it.
     Restored(Slot),
+    /// One of the others in fewer bytes, in a section that [`collects`].
+    Short(Short),
 }
 
 impl Message {
@@ -32,6 +35,7 @@ impl Message {
             Self::Work(draft) | Self::Proposal(Proposal { draft, .. }) => Some(draft.header.slot()),
             Self::Heartbeat(slot) | Self::Restored(slot) => Some(*slot),
             Self::Votes(votes) => Some(votes.first()?.vote.slot),
+            Self::Short(short) => short.slot(),
         }
     }
 }

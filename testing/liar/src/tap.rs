@@ -123,6 +123,8 @@ impl Tap for LyingTap {
     fn execute(&mut self, transport: &mut Transport, node: &Node, op: NetOp) {
         match op {
             NetOp::Notify { to, note } => {
+                let long = node.section().and_then(|section| note.lengthened(&section.authority));
+                let note = long.unwrap_or(note);
                 let truth = Some(note.clone());
                 let told = self.lie((transport, node), truth, |l, cx| l.note(cx, to.key, note));
                 if let (Some(note), _) = told {

@@ -94,6 +94,8 @@ pub struct Envelope {
     pub(crate) call: Option<(u32, CallId)>,
     /// The same for a note, whose sender hears what becomes of it.
     pub(crate) sending: Option<(u32, Sending)>,
+    /// What travels in the place of a note that has a short form. Checks and filters see the note in full.
+    pub(crate) short: Option<Box<Note>>,
 }
 
 impl Envelope {

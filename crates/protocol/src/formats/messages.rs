@@ -217,3 +217,12 @@ pub fn notes(parts: &Parts) -> Vec<Note> {
     ];
     bodies.map(|body| Note { tip: tip(), body }).into()
 }
+
+pub fn collectors_notes(Parts { vote, proposal, .. }: &Parts) -> Vec<Note> {
+    use consensus::Message::{Proposal, Votes, Work};
+    let long = [Votes(vec![*vote; 2]), Work(proposal.draft.clone()), Proposal(proposal.clone())];
+    let short = long.map(|it| it.shortened(&proposal.draft.header.authority).unwrap());
+    let withdrawn = NoteBody::Withdrawn([Observation::Unreachable(ADDRESS)].into());
+    let bodies = [withdrawn].into_iter().chain(short.map(NoteBody::Consensus));
+    bodies.map(|body| Note { tip: tip(), body }).collect()
+}

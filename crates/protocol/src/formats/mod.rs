@@ -224,8 +224,7 @@ fn every_variant_of_what_is_sent_or_stored_has_its_committed_bytes() {
     check_messages(fixtures, "notes", &messages::notes(&parts));
     let note = wire::Note { tip: parts.section.tip(), body: wire::NoteBody::Forked };
     check(fixtures, "notes-5", &[note]);
-    let body = wire::NoteBody::Withdrawn([Observation::Unreachable(ADDRESS)].into());
-    check(fixtures, "notes-6", &[wire::Note { tip: parts.section.tip(), body }]);
+    check(fixtures, "notes-6", &messages::collectors_notes(&parts));
     let (notices, peers) = (parts.notices.brief(), parts.ticket().peers);
     check(fixtures, "directions", &[Directions { notices, peers }]);
     check(fixtures, "notices-5", &founding_notices(&parts.cast));
@@ -245,6 +244,7 @@ fn every_variant_of_what_is_sent_or_stored_has_its_committed_bytes() {
         variants::<custody::Response>(),
         variants::<custody::Need>(),
         variants::<consensus::Message>(),
+        variants::<wire::Short>(),
         variants::<std::net::SocketAddr>(),
         variants::<BadChunk>(),
         variants::<TermEndCause>(),

@@ -8,6 +8,7 @@
 
 pub mod custody;
 mod repeats;
+mod short;
 mod verified;
 mod versions;
 
@@ -22,6 +23,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use repeats::{Repeats, Sending};
+pub use short::Short;
 pub use verified::{Verified, verify_ahead};
 pub use versions::Versioned;
 
@@ -30,7 +32,7 @@ use crate::contact::NodeInfo;
 use crate::crypto::Statement;
 use crate::history::{
     Candidate, Certified, Entry, Equivocation, Generation, Invalid, Join, MemberRequest,
-    Observation, Report, Slot, Summons, Tip,
+    Observation, Report, Slot, Summons, Term, Tip,
 };
 use crate::map::Correction;
 use crate::names::{Name, StampedVersion};
@@ -114,6 +116,14 @@ pub struct Note {
     pub tip: Tip,
     /// What it says.
     pub body: NoteBody,
+}
+
+impl Note {
+    /// The note in full, if it has a [`Short`] form of `term`.
+    pub fn lengthened(&self, term: &Term) -> Option<Self> {
+        let NoteBody::Consensus(message) = &self.body else { return None };
+        Some(Self { tip: self.tip, body: NoteBody::Consensus(message.lengthened(term)?) })
+    }
 }
 
 /// What can be asked of a node. Any request may be answered with [`Response::Refused`].

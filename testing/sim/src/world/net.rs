@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sectionstore_protocol::io::{CallError, CallId, NetOp, Origin, RequestId};
-use sectionstore_protocol::wire::{Call, Note, Priority, Reply, Request, note_timeout};
-use sectionstore_protocol::{Peer, PublicKey, Time};
+use sectionstore_protocol::wire::{Call, Note, NoteBody, Priority, Reply, Request, note_timeout};
+use sectionstore_protocol::{Peer, PublicKey, Time, codec, consensus};
 
 use super::{Event, World, require};
 use crate::check::{Violation, ensure};
@@ -81,7 +81,11 @@ struct Transfer {
 }
 
 impl World {
-    pub(super) fn execute(&mut self, from: HostId, op: NetOp) {
+    pub(super) fn execute(&mut self, from: HostId, mut op: NetOp) {
+        let short = match &mut op {
+            NetOp::Notify { note, .. } => self.lengthen(note),
+            _ => None,
+        };
         self.watch_signatures(from, &op);
         match op {
             NetOp::Call { id, to, call, timeout } => self.place_call(from, id, &to, call, timeout),
@@ -93,12 +97,19 @@ impl World {
                 }
             }
             NetOp::Reply { id, reply } => self.answer(from, id, reply),
-            NetOp::Notify { to, note } => self.notify(from, &to, note),
+            NetOp::Notify { to, note } => self.notify(from, &to, note, short),
         }
     }
 
+    /// Writes `note` out in full if it has a short form, and then gives that.
+    fn lengthen(&self, note: &mut Note) -> Option<Box<Note>> {
+        let NoteBody::Consensus(consensus::Message::Short(_)) = note.body else { return None };
+        let long = self.history.section_at(note.tip).and_then(|it| note.lengthened(&it.authority));
+        Some(Box::new(std::mem::replace(note, long.expect("it is of its sender's term"))))
+    }
+
     /// A liar repeats itself as often as it likes.
-    fn notify(&mut self, from: HostId, to: &Peer, note: Note) {
+    fn notify(&mut self, from: HostId, to: &Peer, note: Note, short: Option<Box<Note>>) {
         let (now, life) = (self.now, self.host(from).life);
         let is_liar = self.host(from).liar.is_some();
         let note = match is_liar {
@@ -110,6 +121,7 @@ impl World {
         if sending.is_some() || is_liar {
             let mut envelope = self.envelope(from, (host, to.key), Message::Note(note));
             envelope.sending = sending.map(|sending| (life, sending));
+            envelope.short = short.filter(|_| !is_liar);
             self.send(envelope);
         }
     }
@@ -181,6 +193,7 @@ impl World {
             receiver: asked.key,
             call: asked.call,
             sending: None,
+            short: None,
         });
         if delay.is_zero() {
             self.send(envelope);
@@ -233,8 +246,19 @@ impl World {
             Message::Reply(_) => panic!("a reply needs a call"),
         };
         let (sender, (to, receiver)) = (self.host(from).key, to);
-        let (call, sending) = (None, None);
-        Box::new(Envelope { from, to, kind, priority, message, sender, receiver, call, sending })
+        let (call, sending, short) = (None, None, None);
+        Box::new(Envelope {
+            from,
+            to,
+            kind,
+            priority,
+            message,
+            sender,
+            receiver,
+            call,
+            sending,
+            short,
+        })
     }
 
     /// The call that `envelope` is the request or the reply of, if it has not ended.
@@ -247,7 +271,8 @@ impl World {
 
     pub(super) fn send(&mut self, envelope: Box<Envelope>) {
         let Envelope { from, to, kind, ref message, .. } = *envelope;
-        let (bytes, chunk_bytes) = (message.encoded_len() as u64, message.chunk_bytes() as u64);
+        let len = envelope.short.as_ref().map_or_else(|| message.encoded_len(), codec::encoded_len);
+        let (bytes, chunk_bytes) = (len as u64, message.chunk_bytes() as u64);
         if !message.fits(bytes as usize, &self.setup.params) {
             let is_lie = self.host(from).liar.is_some();
             return require(ensure(is_lie, Violation::TooLarge(from, kind, bytes)));
@@ -353,7 +378,8 @@ impl World {
     pub(super) fn arrive(&mut self, envelope: Envelope) {
         let host = self.host(envelope.to);
         self.end_note(&envelope, host.process.is_some() && host.key == envelope.receiver);
-        let Envelope { from, to, kind, priority, message, sender, receiver, call, .. } = envelope;
+        let Envelope { from, to, kind, priority, message, sender, receiver, call, short, .. } =
+            envelope;
         let (now, life, host) = (self.now, self.host(from).life, self.host_mut(to));
         let Some(process) = host.process.as_mut().filter(|_| host.key == receiver) else { return };
         process.note_connection(now, from, life, &sender);
@@ -362,7 +388,9 @@ impl World {
             None => (None, Duration::ZERO),
         };
         match message {
-            Message::Note(note) => self.input(to, Input::Note(sender, note)),
+            Message::Note(note) => {
+                self.input(to, Input::Note(sender, short.map_or(note, |it| *it)))
+            }
             Message::Reply(reply) => {
                 if let Some((_, id)) = call.filter(|(life, _)| *life == self.host(to).life) {
                     self.watch_answer(to, id, reply.tip);

@@ -270,7 +270,8 @@ fn silences_do_not_add_up(afterwards: fn(&mut World, HostId)) {
     let (liar, address, quorum) =
         (sitting[0], world.address(member), root(&world).authority.quorum());
     let unreachable = Observation::Unreachable(address);
-    let heard = world.record(move |e| e.to == liar && e.kind == Kind::Report);
+    // It gets every report, as if it were each slot's collector.
+    let heard = world.record(|e| e.kind == Kind::Report);
     let mut reports = BTreeMap::new();
     for &elder in &sitting[1..quorum] {
         let silence = world.drop_messages(move |e| (e.from, e.to) == (member, elder));

@@ -22,7 +22,8 @@ pub fn voters<'a>(votes: impl IntoIterator<Item = &'a SignedVote>) -> BTreeSet<P
 pub struct Ballots {
     /// The slot.
     pub slot: Slot,
-    authority: Term,
+    /// Its elders.
+    pub authority: Term,
     rounds: BTreeMap<u32, Vec<SignedVote>>,
     caught: BTreeSet<PublicKey>,
     evidence: Vec<Equivocation>,

@@ -152,19 +152,23 @@ impl Gossip {
         self.waits = Some(COLLECTORS);
     }
 
-    /// Who is to get our new `vote`, unless all are. A collector then has a tick, after the time that its link
-    /// needs for so many `bytes`.
+    /// Whether that is so.
+    pub fn tells_all(&self) -> bool {
+        self.waits == Some(COLLECTORS)
+    }
+
+    /// Who is to get our new `vote`, unless all are. A collector then has a `pause` and a tick.
     pub fn audience(
         &mut self,
         cx: &Context,
         absent: &BTreeSet<PublicKey>,
         vote: Vote,
-        bytes: usize,
+        pause: Duration,
     ) -> Option<BTreeSet<PublicKey>> {
         let waits = *self.waits.get_or_insert(0);
         let few = audience(cx, absent, waits).filter(|_| vote.value.is_some());
         match few {
-            Some(_) => self.next_tick = cx.now + self.uplink.time_for(bytes) + TICK,
+            Some(_) => self.next_tick = cx.now + pause + TICK,
             None => self.tell_all(),
         }
         few

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 
+use super::collector::collects;
 use crate::PublicKey;
 use crate::consensus::{Logged, Message};
 use crate::disk::{DiskOp, Record};
@@ -101,6 +102,9 @@ impl Log {
     fn release(&mut self, cx: &mut Context, held: Held) {
         match held {
             Held::Message { to, message } => {
+                let is_known = !to.is_empty() && collects(cx.section);
+                let short = is_known.then(|| message.shortened(&cx.section.authority));
+                let message = short.flatten().unwrap_or(message);
                 to.into_iter().for_each(|key| cx.notify(key, NoteBody::Consensus(message.clone())));
             }
             Held::Decision(entry) => self.decision = Some(entry),

@@ -52,7 +52,7 @@ use crate::elder::Stall;
 use crate::history::{Change, Draft, Entry, Equivocation, Tip};
 use crate::io::{CallId, CallResult, Context, DiskId, Origin, Party, RequestId, earliest};
 use crate::wire::{Refusal, Reply, Request, Response};
-use crate::{Address, Network, PublicKey, Time};
+use crate::{Address, PublicKey, Time};
 
 /// All that an elder sends in a first round: work or a proposal, and two votes, with one to spare.
 const EARLY_PER_ELDER: usize = 4;
@@ -184,7 +184,7 @@ impl Voter {
     ) {
         match request {
             Request::OwnVotes => {
-                let mut messages = self.latest_votes_of(cx.network, from.key);
+                let mut messages = self.latest_votes_of(cx, from.key);
                 if cx.section.authority.has(&from.key) {
                     messages.extend(self.height.causes(cx));
                 }
@@ -405,11 +405,15 @@ impl Voter {
         if !cx.section.authority.has(&from) && !self.recent_votes.had_seat(slot, &from) {
             return None;
         }
-        if slot == self.height.slot() {
+        let is_current = slot == self.height.slot();
+        let term = is_current.then_some(&cx.section.authority);
+        let Some(term) = term.or_else(|| self.recent_votes.term_of(slot)) else {
+            return Some(message);
+        };
+        let message = message.lengthened(term).unwrap_or(message);
+        if is_current {
             self.height.set_copy(self.is_copy);
             self.height.admit(cx, &mut self.log, from, message);
-        } else if !self.recent_votes.has(slot) {
-            return Some(message);
         } else if let Message::Votes(votes) = message {
             let age = self.recent_votes.admit(cx, &mut self.log, &votes)?;
             votes.iter().for_each(|it| self.missed_votes.excuse(cx.section, &it.voter, age));
@@ -423,15 +427,17 @@ impl Voter {
     /// The latest vote that we hold of `elder`. One is enough, as a log that has it also has all
     /// earlier ones. If we are an entry behind, it is among the early messages, which have not been
     /// verified yet.
-    fn latest_votes_of(&self, network: &Network, elder: PublicKey) -> Vec<Message> {
+    fn latest_votes_of(&self, cx: &Context, elder: PublicKey) -> Vec<Message> {
         let last = self.height.latest_vote(&elder);
         let early = self.early.get(&elder).into_iter().flatten().filter_map(|message| {
-            let Message::Votes(votes) = message else { return None };
+            let long = message.lengthened(&cx.section.authority);
+            let Message::Votes(votes) = long.as_ref().unwrap_or(message) else { return None };
             let own = votes.iter().filter(|signed| signed.voter == elder);
             own.max_by_key(|signed| (signed.vote.round, signed.vote.kind))
-                .filter(|signed| signed.verify(network))
+                .filter(|signed| signed.verify(cx.network))
+                .copied()
         });
-        last.into_iter().chain(early).map(|vote| Message::Votes(vec![*vote])).collect()
+        last.copied().into_iter().chain(early).map(|vote| Message::Votes(vec![vote])).collect()
     }
 
     fn advance(&mut self, cx: &mut Context) {

@@ -16,7 +16,7 @@ use super::gossip::ring;
 use super::log::Log;
 use crate::PublicKey;
 use crate::consensus::Message;
-use crate::history::{Equivocation, SignedVote, Slot, Vote, VoteKind};
+use crate::history::{Equivocation, SignedVote, Slot, Term, Vote, VoteKind};
 use crate::io::Context;
 use crate::wire::NoteBody;
 
@@ -80,9 +80,10 @@ impl RecentVotes {
         self.awaited.truncate(AWAITED_KEPT);
     }
 
-    /// Whether `slot` is among those kept.
-    pub fn has(&self, slot: Slot) -> bool {
-        self.slots.iter().any(|(ballots, ..)| ballots.slot == slot)
+    /// The elders of `slot`, if it is among those kept.
+    pub fn term_of(&self, slot: Slot) -> Option<&Term> {
+        let (ballots, _) = self.slots.iter().find(|(ballots, _)| ballots.slot == slot)?;
+        Some(&ballots.authority)
     }
 
     /// Whether `slot` is among those kept, and `key` had a seat in it.
