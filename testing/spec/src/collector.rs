@@ -2,7 +2,7 @@
 //! `voter/collector.rs` and `voter/vote_recovery.rs`.
 //!
 //! Elder 0 proposes and collects in round 0, and may stop at any moment. A vote for a value goes to it and to the
-//! voter's one neighbour, and any other vote to all. Then some elders are restored from before the slot. Each asks the
+//! voter's one neighbour, and its own prevote and any other vote to all. Then some elders are restored from before the slot. Each asks the
 //! others, of whom some lie, some are silent and some are restored too, and the round goes on.
 
 use stateright::{Model, Property};
@@ -150,7 +150,8 @@ impl Rules {
         elder.had_peer = round.sound().next().is_some()
             && [proposal, polka].into_iter().zip(elder.forgotten).all(is_shown);
 
-        let has_witness = round.elders[0].role == Role::Sound
+        let has_witness = index == 0
+            || round.elders[0].role == Role::Sound
             || round.neighbour(index).role == Role::Sound && self.1 != Some(Flaw::NoNeighbours);
         let is_held = |vote| has_witness || vote == Choice::Nil && round.sound().next().is_some();
         // A polka shows its prevotes, but the collector leaves the elder's out if it can.
@@ -201,7 +202,9 @@ impl Model for Rules {
                 actions.extend(values.iter().map(|value| Step::Start(index, *value)));
             } else if !elder.may_vote() {
             } else if elder.journal[PREVOTE].is_none() {
-                let choices = values.iter().chain(&[Choice::Nil]);
+                // The proposer backs its proposal as it makes it.
+                let is_proposed = index == 0 || round.elders[0].has_signed(PREVOTE, Choice::A);
+                let choices = values.iter().filter(|_| is_proposed).chain(&[Choice::Nil]);
                 actions.extend(choices.map(|choice| Step::Prevote(index, *choice)));
             } else if elder.journal[PRECOMMIT].is_none() {
                 let backed =

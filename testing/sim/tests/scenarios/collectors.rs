@@ -7,7 +7,7 @@ use sectionstore_protocol::history::{Vote, VoteKind};
 use sectionstore_protocol::node::Stall;
 use sectionstore_protocol::wire::{Request, Response};
 use sectionstore_sim::liar::{Silent, Withholder};
-use sectionstore_sim::{Envelope, HostId, Kind, Recording, Setup, World, millis, secs};
+use sectionstore_sim::{Envelope, Fate, HostId, Kind, Recording, Setup, World, millis, secs};
 
 use crate::words::*;
 
@@ -90,6 +90,24 @@ fn collectors_cannot_make_an_elder_look_silent() {
     assert!(root(&world).ranked_last.is_empty(), "an elder that votes is ranked last");
 }
 
+/// One gets the proposal late, and another not at all.
+#[test]
+fn elders_that_are_late_once_cost_no_empty_entry() {
+    let mut world = one_section(2, 19, 30);
+    let (sitting, start) = (in_turn(&world), root(&world).generation);
+    let (slow, missed, key) = (sitting[8], sitting[12], world.key(sitting[8]));
+    world.filter(move |e| match e.kind {
+        Kind::Consensus if e.to == missed && proposed(e).is_some() => Fate::Drop,
+        Kind::Consensus if e.from == slow => Fate::Delay(millis(500)),
+        _ => Fate::Deliver,
+    });
+    let told = world.record(move |e| e.from == slow && votes(e).iter().any(|it| it.voter == key));
+    world.leave(adults(&world)[0]);
+    world.run_for(secs(60));
+    assert_eq!(root(&world).generation, start + 1);
+    assert_eq!(BTreeSet::from_iter(told.take().iter().map(|e| e.to)).len(), 5);
+}
+
 #[test]
 fn an_elder_that_never_votes_loses_its_seat_although_votes_are_collected() {
     let mut world = one_section(2, 19, 30);
@@ -152,6 +170,24 @@ fn a_restored_elder_casts_the_votes_again_that_nobody_can_show_it() {
         world.run_for(secs(10));
         assert_eq!(own_votes(&cast), forgotten, "it has not cast its forgotten votes");
     }
+}
+
+/// Its neighbours have missed its prevote. It would otherwise propose again, and perhaps something else.
+#[test]
+fn any_elder_shows_a_restored_proposer_that_it_has_proposed() {
+    let mut world = one_section(3, 13, 24);
+    let sitting = in_turn(&world);
+    let (proposer, far) = (sitting[0], sitting[6]);
+    let backup = world.disk(proposer).clone();
+    let proposals = world.record(move |e| e.from == proposer && proposed(e).is_some());
+    world.drop_messages(move |e| !votes(e).is_empty() && (e.from, e.to) != (proposer, far));
+    world.leave(adults(&world)[0]);
+    world.step_until("it has proposed", secs(20), |_| proposals.count() > 0);
+    world.run_for(millis(200));
+    world.kill(proposer);
+    world.restart_from(proposer, backup);
+    world.run_for(secs(10));
+    assert_eq!(world.node(proposer).unwrap().stall(world.now()), Some(Stall::Abstaining));
 }
 
 /// The collector has shown its proposal to this elder alone.

@@ -5,6 +5,7 @@
 //! heights to miss, so now and then the elders decide an empty entry: a heartbeat.
 //!
 //! A [collector](super::collector) can leave out whom it likes. So an elder whose vote is missing is asked for it.
+//! One that was just too late to vote shows its vote of the height before, and no heartbeat is spent on it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,8 +18,8 @@ use crate::{Address, PublicKey, Time};
 const SILENT_HEIGHTS: u32 = 3;
 /// Longer than a restart or a stall of a busy machine.
 const SILENT_SPAN: Duration = Duration::from_secs(15);
-/// Time for a late vote to come by itself. Asking may cost a handshake.
-const ASK_AFTER: Duration = Duration::from_secs(1);
+/// Time for a late vote to come by way of the collector. Asking may cost a handshake.
+const ASK_AFTER: Duration = Duration::from_secs(2);
 /// The gap between heartbeats while an elder is suspected.
 const SUSPECT_GAP: Duration = Duration::from_secs(6);
 /// The gap otherwise, at the start of a term. It doubles with each heartbeat, or more than half of
@@ -33,6 +34,8 @@ struct Absence {
     heights: u32,
     first: Time,
     last: Time,
+    /// Whether it has missed only the latest height, and has answered our asking.
+    is_slip: bool,
 }
 
 impl Absence {
@@ -74,10 +77,17 @@ impl MissedVotes {
             // Finding an elder inactive twice in a term changes nothing, and would never end.
             let judged = section.is_ranked_last(&seat.address);
             if missing.contains(&seat.key) && section.is_present(seat) && !judged {
-                let new = Absence { address: seat.address, heights: 0, first: now, last: now };
+                let new = Absence {
+                    address: seat.address,
+                    heights: 0,
+                    first: now,
+                    last: now,
+                    is_slip: false,
+                };
                 let run = before.remove(&seat.key).unwrap_or(new);
                 let heights = run.heights.saturating_add(1);
-                self.absences.insert(seat.key, Absence { heights, last: now, ..run });
+                self.absences
+                    .insert(seat.key, Absence { heights, last: now, is_slip: false, ..run });
             }
         }
         if collects(section) && !self.absences.is_empty() {
@@ -97,9 +107,11 @@ impl MissedVotes {
     /// An elder's vote has come late, for the height that is `age` before the latest. An answer to our
     /// asking may take several heights.
     pub fn excuse(&mut self, section: &Section, voter: &PublicKey, age: usize) {
-        let is_missed = |run: &Absence| collects(section) && age < run.heights as usize;
-        if age == 0 || self.absences.get(voter).is_some_and(is_missed) {
+        let Some(run) = self.absences.get_mut(voter) else { return };
+        if age == 0 || collects(section) && age < run.heights as usize {
             self.absences.remove(voter);
+        } else {
+            run.is_slip |= collects(section) && age == 1;
         }
     }
 
@@ -121,7 +133,7 @@ impl MissedVotes {
         }
         // Heartbeats go on for twice as long as this elder needs to find another silent. A quorum
         // must report it, and some of them began to count later.
-        let is_suspect = self.unexplained(absent).any(|run| !run.exceeds(2));
+        let is_suspect = self.unexplained(absent).any(|run| !run.is_slip && !run.exceeds(2));
         let due = is_suspect || now - self.idle_since >= self.idle_gap;
         if due {
             self.idle_since = now;

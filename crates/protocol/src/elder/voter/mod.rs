@@ -49,7 +49,7 @@ use vote_recovery::VoteRecovery;
 use crate::consensus::{Logged, Message};
 use crate::disk::DiskResult;
 use crate::elder::Stall;
-use crate::history::{Change, Draft, Entry, Equivocation, Tip};
+use crate::history::{Change, Draft, Entry, Equivocation, Slot, Tip};
 use crate::io::{CallId, CallResult, Context, DiskId, Origin, Party, RequestId, earliest};
 use crate::wire::{Refusal, Reply, Request, Response};
 use crate::{Address, PublicKey, Time};
@@ -59,6 +59,9 @@ const EARLY_PER_ELDER: usize = 4;
 
 /// An answer to a starting elder has its latest vote, those among the early messages, a polka and a proposal.
 const OWN_VOTES_MESSAGES: usize = 1 + EARLY_PER_ELDER + 2;
+
+/// Time for a handshake and a slow disk, and half of what the others wait before they ask for a vote.
+const STRAGGLERS_WAIT: Duration = Duration::from_secs(1);
 
 /// What the voter tells its owner.
 #[derive(Clone, Debug)]
@@ -95,6 +98,8 @@ pub struct Voter {
     held_since: Option<Time>,
     confirmations: Confirmations,
     missed_votes: MissedVotes,
+    /// As the last slot's collector: when to pass on the votes that have come after its end, and whose may.
+    stragglers: Option<(Time, Slot, BTreeSet<PublicKey>)>,
     events: VecDeque<VoterEvent>,
 }
 
@@ -114,6 +119,7 @@ impl Voter {
             held_since: is_held.then_some(cx.now),
             confirmations: Confirmations::default(),
             missed_votes: MissedVotes::new(cx.now),
+            stragglers: None,
             events: VecDeque::new(),
         };
         voter.advance(cx);
@@ -137,6 +143,10 @@ impl Voter {
         (next.lag, next.uplink) = (self.height.lag, self.height.uplink.next(failed));
         (next.allowed, next.absent) = (self.height.allowed, self.height.absent.clone());
         let ended = std::mem::replace(&mut self.height, next);
+        let left_out = ended.left_out();
+        if !left_out.is_empty() {
+            self.stragglers = Some((cx.now + STRAGGLERS_WAIT, ended.slot(), left_out));
+        }
         let attended = ended.was_attended();
         let mut missing = self.recent_votes.close(cx, &mut self.log, ended.into_ballots());
         missing.retain(|key| attended && *key != cx.key.public());
@@ -373,6 +383,14 @@ impl Voter {
         if self.missed_votes.take_heartbeat(cx.now, &self.height.absent) && !alone {
             self.height.send_heartbeat(cx, &mut self.log);
         }
+        if let Some((_, slot, late)) = self.stragglers.take_if(|(at, ..)| *at <= cx.now) {
+            let votes = late.into_iter().filter_map(|elder| self.recent_votes.vote_of(elder, slot));
+            let votes =
+                Vec::from_iter(votes.filter(|it| (it.vote.slot, it.vote.round) == (slot, 0)));
+            if !votes.is_empty() {
+                self.log.send(cx, Message::Votes(votes), |_| true);
+            }
+        }
         let unheard = self.missed_votes.take_asks(cx.now, &self.height.absent);
         if let Some(slot) = self.recent_votes.latest().filter(|_| !unheard.is_empty()) {
             self.log.send(cx, Message::Heartbeat(slot), |key| unheard.contains(key));
@@ -388,6 +406,7 @@ impl Voter {
             self.vote_recovery.as_ref().and_then(|it| it.poll_timeout(self.height.lag)),
             self.confirmations.poll_timeout(),
             Some(self.missed_votes.poll_timeout()),
+            self.stragglers.as_ref().map(|(at, ..)| *at),
         ])
     }
 
