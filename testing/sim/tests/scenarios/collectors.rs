@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use sectionstore_protocol::Hash;
+use sectionstore_protocol::consensus::Message;
 use sectionstore_protocol::history::{Vote, VoteKind};
 use sectionstore_protocol::node::Stall;
-use sectionstore_protocol::wire::{Request, Response};
+use sectionstore_protocol::wire::{NoteBody, Request, Response};
 use sectionstore_sim::liar::{Silent, Withholder};
 use sectionstore_sim::{Envelope, Fate, HostId, Kind, Recording, Setup, World, millis, secs};
 
@@ -74,13 +75,21 @@ fn collectors_that_ignore_reports_censor_no_removal_in_a_busy_section() {
     assert!(!world.is_member(dead));
 }
 
-/// Six collectors in a row leave one elder's votes out, and its neighbours are the only others that get them.
+/// Six collectors in a row leave one elder's votes out, or send it no proposal.
 #[test]
 fn collectors_cannot_make_an_elder_look_silent() {
+    frame(|e| (!votes(e).is_empty()).then_some((e.to, e.from)));
+    frame(|e| proposed(e).map(|_| (e.from, e.to)));
+}
+
+/// `lost` gives the collector and the elder between whom a message may get lost.
+fn frame(lost: fn(&Envelope) -> Option<(HostId, HostId)>) {
     let mut world = one_section(2, 19, 30);
     let (sitting, start) = (in_turn(&world), root(&world).generation);
     let (liars, victim) = (sitting[..6].to_vec(), sitting[12]);
-    world.drop_messages(move |e| e.from == victim && liars.contains(&e.to) && !votes(e).is_empty());
+    world.drop_messages(move |e| {
+        lost(e).is_some_and(|(by, of)| of == victim && liars.contains(&by))
+    });
     for leaver in adults(&world).into_iter().take(6) {
         world.leave(leaver);
         world.run_for(secs(8));
@@ -90,22 +99,23 @@ fn collectors_cannot_make_an_elder_look_silent() {
     assert!(root(&world).ranked_last.is_empty(), "an elder that votes is ranked last");
 }
 
-/// One gets the proposal late, and another not at all.
+/// One's votes are late, and the collector passes them on. Another gets no proposal, and is asked.
 #[test]
 fn elders_that_are_late_once_cost_no_empty_entry() {
     let mut world = one_section(2, 19, 30);
     let (sitting, start) = (in_turn(&world), root(&world).generation);
-    let (slow, missed, key) = (sitting[8], sitting[12], world.key(sitting[8]));
+    let (slow, missed) = (sitting[8], sitting[12]);
     world.filter(move |e| match e.kind {
         Kind::Consensus if e.to == missed && proposed(e).is_some() => Fate::Drop,
         Kind::Consensus if e.from == slow => Fate::Delay(millis(500)),
         _ => Fate::Deliver,
     });
-    let told = world.record(move |e| e.from == slow && votes(e).iter().any(|it| it.voter == key));
+    let asks =
+        world.record(|e| matches!(body(e), Some(NoteBody::Consensus(Message::Heartbeat(_)))));
     world.leave(adults(&world)[0]);
     world.run_for(secs(60));
     assert_eq!(root(&world).generation, start + 1);
-    assert_eq!(BTreeSet::from_iter(told.take().iter().map(|e| e.to)).len(), 5);
+    assert_eq!(BTreeSet::from_iter(asks.take().iter().map(|e| e.to)), [missed].into());
 }
 
 #[test]
@@ -115,6 +125,16 @@ fn an_elder_that_never_votes_loses_its_seat_although_votes_are_collected() {
     world.corrupt(silent, Silent);
     world.leave(leaver);
     world.run_until("it is unseated", secs(90), |w| !w.is_elder(silent));
+}
+
+/// It answers probes and gets every entry, but its votes never leave.
+#[test]
+fn an_elder_whose_disk_hangs_loses_its_seat_although_votes_are_collected() {
+    let mut world = one_section(2, 19, 30);
+    let (stuck, leaver) = (in_turn(&world)[12], adults(&world)[0]);
+    world.slow_disk(stuck, Some(secs(600)));
+    world.leave(leaver);
+    world.run_until("it is unseated", secs(90), |w| !w.is_elder(stuck));
 }
 
 /// Among 13 elders, one casts a vote of this `kind` while `hidden` messages are lost. The collector then dies, and the

@@ -12,7 +12,7 @@
 //!   show it a vote that it has forgotten, and [tell of a report](crate::elder::accusations) that it has left behind.
 //! - **A starting elder is shown the first proposal and its polka,** and takes those before anything else. So it casts
 //!   the very votes that it may have given the collector (`testing/spec/src/collector.rs`).
-//! - **An elder whose vote the collector has not shown is [asked for it](super::missed_votes),** before it counts as silent.
+//! - **An elder whose vote the collector has not shown is [asked](super::missed_votes),** before it counts as silent.
 
 use std::collections::BTreeSet;
 

@@ -239,7 +239,7 @@ impl Inbox {
                 self.admit_votes(cx, from, votes, current);
                 return recalled;
             }
-            Message::Votes(_) | Message::Short(_) => {}
+            Message::Votes(_) | Message::Short(_) | Message::Present(_) => {}
         }
         Ok(())
     }

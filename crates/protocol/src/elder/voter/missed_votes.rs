@@ -4,8 +4,9 @@
 //! time, so that a burst of heights during a short pause proves nothing. An idle section has no
 //! heights to miss, so now and then the elders decide an empty entry: a heartbeat.
 //!
-//! A [collector](super::collector) can leave out whom it likes. So an elder whose vote is missing is asked for it.
-//! One that was just too late to vote shows its vote of the height before, and no heartbeat is spent on it.
+//! A [collector](super::collector) can leave any vote out, or keep its proposal from anyone. So an elder whose vote is
+//! missing is asked, and is excused if it has the entry and was fit to vote on it. That finds a broken elder as before.
+//! One that lies about it could as well have sent a vote too late to count.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -34,8 +35,6 @@ struct Absence {
     heights: u32,
     first: Time,
     last: Time,
-    /// Whether it has missed only the latest height, and has answered our asking.
-    is_slip: bool,
 }
 
 impl Absence {
@@ -77,17 +76,10 @@ impl MissedVotes {
             // Finding an elder inactive twice in a term changes nothing, and would never end.
             let judged = section.is_ranked_last(&seat.address);
             if missing.contains(&seat.key) && section.is_present(seat) && !judged {
-                let new = Absence {
-                    address: seat.address,
-                    heights: 0,
-                    first: now,
-                    last: now,
-                    is_slip: false,
-                };
+                let new = Absence { address: seat.address, heights: 0, first: now, last: now };
                 let run = before.remove(&seat.key).unwrap_or(new);
                 let heights = run.heights.saturating_add(1);
-                self.absences
-                    .insert(seat.key, Absence { heights, last: now, is_slip: false, ..run });
+                self.absences.insert(seat.key, Absence { heights, last: now, ..run });
             }
         }
         if collects(section) && !self.absences.is_empty() {
@@ -104,18 +96,16 @@ impl MissedVotes {
         self.next_look = now + if self.absences.is_empty() { self.idle_gap } else { SUSPECT_GAP };
     }
 
-    /// An elder's vote has come late, for the height that is `age` before the latest. An answer to our
+    /// An elder's vote or answer has come late, for the height that is `age` before the latest. An answer to our
     /// asking may take several heights.
     pub fn excuse(&mut self, section: &Section, voter: &PublicKey, age: usize) {
-        let Some(run) = self.absences.get_mut(voter) else { return };
-        if age == 0 || collects(section) && age < run.heights as usize {
+        let is_missed = |run: &Absence| collects(section) && age < run.heights as usize;
+        if age == 0 || self.absences.get(voter).is_some_and(is_missed) {
             self.absences.remove(voter);
-        } else {
-            run.is_slip |= collects(section) && age == 1;
         }
     }
 
-    /// The elders to ask for their latest votes now.
+    /// The elders to ask now.
     pub fn take_asks(&mut self, now: Time, absent: &BTreeSet<PublicKey>) -> Vec<PublicKey> {
         let is_due = self.next_ask.take_if(|at| *at <= now).is_some();
         self.absences.keys().filter(|key| is_due && !absent.contains(key)).copied().collect()
@@ -133,7 +123,7 @@ impl MissedVotes {
         }
         // Heartbeats go on for twice as long as this elder needs to find another silent. A quorum
         // must report it, and some of them began to count later.
-        let is_suspect = self.unexplained(absent).any(|run| !run.is_slip && !run.exceeds(2));
+        let is_suspect = self.unexplained(absent).any(|run| !run.exceeds(2));
         let due = is_suspect || now - self.idle_since >= self.idle_gap;
         if due {
             self.idle_since = now;

@@ -98,6 +98,8 @@ pub struct Voter {
     held_since: Option<Time>,
     confirmations: Confirmations,
     missed_votes: MissedVotes,
+    /// Whether it has in the last slot.
+    has_abstained: bool,
     /// As the last slot's collector: when to pass on the votes that have come after its end, and whose may.
     stragglers: Option<(Time, Slot, BTreeSet<PublicKey>)>,
     events: VecDeque<VoterEvent>,
@@ -119,6 +121,7 @@ impl Voter {
             held_since: is_held.then_some(cx.now),
             confirmations: Confirmations::default(),
             missed_votes: MissedVotes::new(cx.now),
+            has_abstained: false,
             stragglers: None,
             events: VecDeque::new(),
         };
@@ -143,6 +146,7 @@ impl Voter {
         (next.lag, next.uplink) = (self.height.lag, self.height.uplink.next(failed));
         (next.allowed, next.absent) = (self.height.allowed, self.height.absent.clone());
         let ended = std::mem::replace(&mut self.height, next);
+        self.has_abstained = ended.is_abstaining();
         let left_out = ended.left_out();
         if !left_out.is_empty() {
             self.stragglers = Some((cx.now + STRAGGLERS_WAIT, ended.slot(), left_out));
@@ -383,10 +387,9 @@ impl Voter {
         if self.missed_votes.take_heartbeat(cx.now, &self.height.absent) && !alone {
             self.height.send_heartbeat(cx, &mut self.log);
         }
-        if let Some((_, slot, late)) = self.stragglers.take_if(|(at, ..)| *at <= cx.now) {
-            let votes = late.into_iter().filter_map(|elder| self.recent_votes.vote_of(elder, slot));
-            let votes =
-                Vec::from_iter(votes.filter(|it| (it.vote.slot, it.vote.round) == (slot, 0)));
+        if let Some((_, slot, mut late)) = self.stragglers.take_if(|(at, ..)| *at <= cx.now) {
+            let cast = self.recent_votes.find(slot).into_iter().flat_map(|(_, it)| it.of_round(0));
+            let votes = Vec::from_iter(cast.filter(|signed| late.remove(&signed.voter)).copied());
             if !votes.is_empty() {
                 self.log.send(cx, Message::Votes(votes), |_| true);
             }
@@ -426,7 +429,7 @@ impl Voter {
         }
         let is_current = slot == self.height.slot();
         let term = is_current.then_some(&cx.section.authority);
-        let Some(term) = term.or_else(|| self.recent_votes.term_of(slot)) else {
+        let Some(term) = term.or_else(|| Some(&self.recent_votes.find(slot)?.1.authority)) else {
             return Some(message);
         };
         let message = message.lengthened(term).unwrap_or(message);
@@ -436,9 +439,12 @@ impl Voter {
         } else if let Message::Votes(votes) = message {
             let age = self.recent_votes.admit(cx, &mut self.log, &votes)?;
             votes.iter().for_each(|it| self.missed_votes.excuse(cx.section, &it.voter, age));
-        } else if matches!(message, Message::Heartbeat(_)) && collects(cx.section) {
-            let own = self.recent_votes.vote_of(cx.key.public(), slot)?;
-            self.log.send(cx, Message::Votes(vec![own]), |key| *key == from);
+        } else if matches!(message, Message::Heartbeat(_)) {
+            if collects(cx.section) && self.may_sign() && !self.has_abstained {
+                self.log.send(cx, Message::Present(slot), |key| *key == from);
+            }
+        } else if matches!(message, Message::Present(_)) && collects(cx.section) {
+            self.missed_votes.excuse(cx.section, &from, self.recent_votes.find(slot)?.0);
         }
         None
     }

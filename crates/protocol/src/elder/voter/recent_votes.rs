@@ -16,7 +16,7 @@ use super::gossip::ring;
 use super::log::Log;
 use crate::PublicKey;
 use crate::consensus::Message;
-use crate::history::{Equivocation, SignedVote, Slot, Term, Vote, VoteKind};
+use crate::history::{Equivocation, SignedVote, Slot, Vote, VoteKind};
 use crate::io::Context;
 use crate::wire::NoteBody;
 
@@ -25,8 +25,6 @@ const SLOTS_KEPT: usize = 1024;
 /// So many of those may be older ones in which an elder fell silent, and then lost its seat. It may still
 /// be in that slot, with votes that nobody else has seen.
 const AWAITED_KEPT: usize = 256;
-/// More than the busiest section decides in the time that makes an elder silent.
-const SLOTS_SEARCHED: usize = 128;
 /// The rounds of a missed slot whose votes are handed in. The others have seldom needed more.
 const ROUNDS_HANDED_IN: u32 = 4;
 
@@ -80,10 +78,9 @@ impl RecentVotes {
         self.awaited.truncate(AWAITED_KEPT);
     }
 
-    /// The elders of `slot`, if it is among those kept.
-    pub fn term_of(&self, slot: Slot) -> Option<&Term> {
-        let (ballots, _) = self.slots.iter().find(|(ballots, _)| ballots.slot == slot)?;
-        Some(&ballots.authority)
+    /// How many slots have ended since `slot`, and its votes, if it is among those kept.
+    pub fn find(&self, slot: Slot) -> Option<(usize, &Ballots)> {
+        self.slots.iter().map(|(ballots, _)| ballots).enumerate().find(|(_, it)| it.slot == slot)
     }
 
     /// Whether `slot` is among those kept, and `key` had a seat in it.
@@ -94,13 +91,6 @@ impl RecentVotes {
     /// The latest slot.
     pub fn latest(&self) -> Option<Slot> {
         self.slots.front().map(|(ballots, _)| ballots.slot)
-    }
-
-    /// A vote of `elder` in `slot`, or else in the last slot before it that has one.
-    pub fn vote_of(&self, elder: PublicKey, slot: Slot) -> Option<SignedVote> {
-        let slots = self.slots.iter().skip_while(|(ballots, _)| ballots.slot != slot);
-        let mut votes = slots.take(SLOTS_SEARCHED).flat_map(|(ballots, _)| ballots.iter());
-        votes.find(|signed| signed.voter == elder).copied()
     }
 
     /// Takes late votes. If they are genuine, it gives how many slots have ended since theirs.
