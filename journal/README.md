@@ -154,6 +154,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [many-chunks.md](many-chunks.md) | A node's memory and start with 300,000 and 2 million chunks. |
 | [abroad.md](abroad.md) | Who is abroad, what a blackout showed, and how 250 TB is measured. |
 | [seats.md](seats.md) | Up to 43 elders, set by the root's notice. |
+| [collector.md](collector.md) | Votes and reports go through a collector, and what keeps it from doing harm. |
 | [gossip.md](gossip.md) | Others' votes go to three elders in turn. |
 | [slow-is-not-dead.md](slow-is-not-dead.md) | Waits and repeats follow the measured lag. |
 | [checkpoint-fallbacks.md](checkpoint-fallbacks.md) | One section holds up no checkpoint. |

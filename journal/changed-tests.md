@@ -982,3 +982,4 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `ticket-lacks-new-contacts-after-require-protocol.py` | Deleted, as no fix is possible. `a_ticket_that_lacks_the_new_notice_is_not_said_to_spread_it` holds that the command says so. | laxer, and mended: `the_ticket_gets_new_contacts_although_an_offline_notice_was_carried_away` is expected to fail |
 | `a_signed_refounding_that_was_never_delivered_is_void_once_the_root_signs_anything_else` (expected failure) | It gave a section a whole entry, consents included, which must be obeyed however late. A file no longer has those. `a_signed_order_that_was_never_delivered_gets_no_consent_once_its_section_has_gone_on` tests that with the nodes' own answers. The simulator's helper for re-foundings now also summons each node. | as strict for a dropped file. The limit of an entry that is already complete now has no test |
 | `no_command_brings_back_the_settings_of_a_backup_that_has_outnumbered_the_network`, `a_purge_deletes_nothing_that_the_network_still_serves` | In the first, the backup signs `home` and not `relays`, which can no longer outnumber a setting. The second gives `--take-down all`. Both check what they did. | as strict |
+| `brief_silences_towards_one_elder_after_another_do_not_add_up`, `the_reports_of_elders_that_restart_and_so_take_nothing_back_do_not_add_up` | The liar kept the reports that were sent to it, and a young report now goes only to a collector. So it got none, and the test stopped before its attack. It now gets every report, whoever that is sent to. Times, seeds and assertions are the same. | Not yet. |

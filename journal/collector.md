@@ -1,0 +1,71 @@
+# Votes go through a collector
+
+From protocol 6, in a section of over seven seats, an elder sends its report, its "ready" and its votes for the first proposal to the slot's first proposer and to its four
+neighbours. The proposer returns each quorum. After a wait the elder also tells the next proposer, and after another, everyone. Stored entries and all that is signed are unchanged.
+
+## The problem
+
+With 43 elders, [one join or death](baseline-0.5.0.md) cost 14 to 16 MB and 1,300 handshakes. Connections and packets caused that, and not signatures.
+Nine dials in ten for a death carried reports, so collecting only the votes would have saved no handshake.
+
+FIGURES
+
+## What a collector could do, and the rule against each
+
+Tendermint's promise does not rest on who carries a vote. But four other rules had counted on everyone seeing everything.
+
+### Hide a vote that its voter then forgets
+
+A starting elder asks the others for its own votes. If only the collector has one, the elder may contradict it and be banned, or lose a lock.
+[The model](../testing/spec/README.md#collector-srccollectorrs) tried these:
+
+| rule | result |
+|---|---|
+| None | A restored elder contradicts itself as soon as an honest collector is silent, and with a lying one a lost lock forks the slot. |
+| Abstain if a peer holds a proposal that the journal lacks | This was the plan. An elder that was merely switched off then abstains, also when its section cannot do without it. |
+| Show the elder the proposal | It casts the same prevote, but still loses its lock. |
+| **Show it the proposal and the polka, and have it take those first** | It casts the very votes that it has forgotten. An honest collector sends both to all, so they are as easy to find as the votes were. Only round 0's votes for a value are collected, so nothing else can be hidden. |
+| **Also send each vote to the neighbours** | Covers a lying collector, who shows its proposal to few. The probes keep those connections open, so it costs no handshake, and about 340 small notes an entry (calculated). |
+| Send each vote to f + 1 elders | Not built. It needs about 215 more handshakes (calculated), and liars beside silent elders still hide a vote. |
+
+Reading the code beside the model found three more cases. An elder that is shown a polka must not confirm the generation. It must not ignore that polka's proposal as hasty or revoked.
+And a proposer cannot be given its own proposal again, so its prevote goes to all.
+
+**What is weaker than before.** A vote escapes if the collector lies, all four neighbours lie, are silent or are restored too, and the elder stops in the two seconds before it tells all.
+All-to-all votes would have been found at any other elder. The same holds with an honest collector that is silent, if the restored elder ignores the proposal or only echoes.
+Such an elder counts among the f, so no promise changes. The model shows the first case.
+
+### Make an elder look silent
+
+| rule | result |
+|---|---|
+| Count only heights in which all tell all | Not built. A busy section has none, and would never find an elder that does not vote. |
+| Ask the missing elder for its vote | It frames nobody by leaving votes out. But on real processes a collector decides before some of those that it must dial have voted. One join then cost two empty entries and 722 handshakes. |
+| Also accept its vote of the height before | An elder that has just been seated has none. And proposers in a row could still frame an elder by sending it no proposal. By reading, they could in 0.5.0 too. |
+| **Ask, and accept its word that it has the entry and was fit to vote** | Kept. A liar gains nothing, as it could always vote too late to count. An elder that is always too late, and nothing else, is no longer unseated. |
+
+Asking costs up to 42 handshakes for each late elder, and was 167 of an adult's death's dials in one run. So the collector passes late votes on, with the precommits and again a second later.
+
+### Keep reports, and add them up
+
+The elders [end a slot](bugs/stale-reports.md) once an accusation has lapsed, but more than f must know of it. Now the signer, or a neighbour that no longer hears the report, tells all (`Withdrawn`).
+Without that, `a_lying_collector_cannot_add_up_two_cuts` has a healthy member removed. A report escapes only if its signer and all four neighbours stop within seconds.
+
+### Censor
+
+Reports go to everyone after 4 s, and the collector changes with each entry. A silent collector so costs a removal about 4 s more than a silent proposer did (calculated).
+
+## Smaller decisions
+
+- **Later rounds and votes for no value go to all.** A dead first proposer therefore costs as much as before. Collecting those too would hide votes that no proposal can bring back.
+- **A collector that has itself given up on collectors sends no quorum.** `forty_three_elders_replace_their_dead_on_uplinks_of_10_kb` failed before that, the short forms and the next point, which were made together.
+- **The wait for a collector follows the link, and not the owner's limit.** I first took the limit, and an elder under 10 KB/s waited 10 s.
+- **An impatient elder sends its draft to two proposers,** and not up to 37. An earlier trial saw ten joins' drafts fall from 8.3 to 1.2 MB. It was not measured by itself again.
+- **Short forms** leave the seats out of drafts and of votes that are passed on. By themselves they took the busiest node from 999 to 497 KB for an adult's death, and from 1,054 to 557 for an elder's (one run each).
+  Entries for members keep their seats: one from another term could not be read, and it may be the proof of a fork. That would save 0.27 MB an entry (calculated).
+- **Up to seven seats, all tell all.** The collectors and the neighbours would be everyone.
+
+## Tests
+
+`collectors::` has the scenarios, and sweeps now draw a `Withholder` in sections that collect. Four [plants](../testing/plants) each take one rule out: `collected-vote-forgotten`, `collector-without-neighbours`,
+`collector-frames` and `collector-keeps-reports`.
