@@ -2,7 +2,7 @@
 
 **P29. Partly fixed.** After many neighbours had gone, the few that were left spent three quarters of their uplinks on other things than copies. Now it is about half.
 
-Still open: where uplinks are as slow as 10 KB/s and seven or more neighbours go at once, their chunks can stay below five copies for three to nine times as long as the links need, and far longer if the few that are left are elders or the quorum is gone. Expected to fail: `repair_is_in_time_on_slow_uplinks_that_would_carry_it_in_two_minutes`.
+Still open: where uplinks are as slow as 10 KB/s and seven or more neighbours go at once, their chunks can stay below five copies for three to nine times as long as the links need, and far longer if the few that are left are elders or the quorum is gone. `repair_is_in_time_on_slow_uplinks_that_would_carry_it_in_two_minutes` failed until [the collector](../collector.md).
 
 **How it showed.** In `testing/promises/run worst-drops 1` on a0e0073: 150 real processes, chunks of 16 KiB, and upload limits of 10 KB/s. Nothing was lost, and every record could be read at the end.
 

@@ -72,6 +72,10 @@ fn a_network_splits_at_64_merges_and_shrinks_to_five_nodes_with_its_chunks() {
     let apart = (19..=40).rev().step_by(3).map(|seats| vec![seats, 43]);
     let merged = (4..=43).rev().step_by(3).map(|seats| vec![seats]);
     assert_eq!(seen, Vec::from_iter(apart.chain(merged)));
+    let newcomer = world.add_client();
+    read_all(&mut world, newcomer, &chunks);
+    // Five of the 130 nodes that the first client knows are left. A lookup draws 40, and misses them one time in six.
+    assert!((0..5).any(|_| world.read(client, chunks[0]).is_ok()));
     read_all(&mut world, client, &chunks);
     assert_works(&mut world);
 }

@@ -71,9 +71,8 @@ fn a_busy_source_is_asked_for_spares_less_and_less_often() {
     assert!((1..5000).contains(&refusals.count()), "{} spares are refused", refusals.count());
 }
 
-/// Open: journal/bugs/drops.md. The sources also send lists and maps, and if they are elders, reports and votes.
+/// The sources also send lists and maps, and if they are elders, reports and votes.
 #[test]
-#[should_panic(expected = "repair is late")]
 fn repair_is_in_time_on_slow_uplinks_that_would_carry_it_in_two_minutes() {
     let mut late = BTreeMap::new();
     for seed in 0..16 {
@@ -93,7 +92,6 @@ fn repair_is_in_time_on_slow_uplinks_that_would_carry_it_in_two_minutes() {
             late.extend((took > World::REPAIR_TIME).then_some((seed, took)));
         }
     }
-    assert!(late.len() <= 2, "too many are late: {late:?}");
     assert!(late.is_empty(), "repair is late: {late:?}");
 }
 
