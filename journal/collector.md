@@ -10,19 +10,19 @@ Nine dials in ten for a death carried reports, so collecting only the votes woul
 
 ## Figures
 
-`lab events`, with 100 nodes on four cores, and with [fewer repeats](repeats.md). Builds kept the machine's load at 200 to 400, so idling, which the lab takes off, varied: one count of handshakes came out below zero.
+`lab events`, with 100 nodes on four cores, and with [fewer repeats](repeats.md). Builds kept the machine's load at 100 to 400. Commas separate runs. The first overrated idling, which the lab takes off, so its figures are too low, and one is below zero.
 0.5.0 was measured on an idle machine and not in turn with this, so its processor seconds do not compare well. **This is not yet three runs in turn.**
 
 | event | MB: 0.5.0 | now | handshakes: 0.5.0 | now | the busiest node's KB: 0.5.0 | now | processor s in all: 0.5.0 | now |
 |---|---|---|---|---|---|---|---|---|
-| a join | 14.2 | 6.0 | 1,284 | 260 | 515 | 600 | 11.0 | 5.9 |
-| an adult dies | 14.3 | 4.1 | 1,275 | -75 | 495 | 511 | 11.3 | 0.4 |
-| an elder dies | 16.3 | 6.6 | 1,296 | 191 | 605 | 652 | 14.1 | 4.4 |
+| a join | 14.2 | 6.0, 6.2 | 1,284 | 260, 309 | 515 | 600, 443 | 11.0 | 5.9, 6.6 |
+| an adult dies | 14.3 | 4.1, 4.7 | 1,275 | -75, 206 | 495 | 511, 491 | 11.3 | 0.4, 5.3 |
+| an elder dies | 16.3 | 6.6, 8.1 | 1,296 | 191, 288 | 605 | 652, 566 | 14.1 | 4.4, 7.4 |
 | ten join | 44.6 | 30.0 | 1,662 | 916 | 1,615 | 1,118 | 30.9 | 16.4 |
 | ten adults die | 41.0 | 32.0 | 1,370 | 810 | 1,203 | 1,003 | 20.1 | 14.5 |
 | ten elders die | 47.4 | 37.0 | 1,347 | 883 | 1,778 | 1,395 | 19.2 | 18.8 |
 
-The aims were a third of the bytes and processor time and 300 handshakes for one event, half of the bytes for ten, and 500 KB from the busiest node. Only the handshakes are clearly met.
+The aims were a third of the bytes and processor time and 300 handshakes for one event, half of the bytes for ten, and 500 KB from the busiest node. The second run meets or nearly meets the handshakes, an adult's death's bytes, and the busiest node's for a join and an adult. The rest are missed.
 
 A build that counted messages shows what is left. For ten adults' deaths, votes, reports and the proposal were 0.9 MB and 24 dials, and the entry's copies 1.6 MB. Comparisons of chunks dialled 679 times, suspicions 503 times, and
 probes, mostly of the dead, 434 times. For ten joins, the applicants dialled 370 times. Suspicions could go through the collector too, but a lying one would then put off the finding of the dead.
@@ -86,6 +86,9 @@ Reports go to everyone after 4 s, and the collector changes with each entry. A s
 
 `collectors::` has the scenarios, and sweeps now draw a `Withholder` in sections that collect. Four [plants](../testing/plants) each take one rule out: `collected-vote-forgotten`, `collector-without-neighbours`,
 `collector-frames` and `collector-keeps-reports`.
+
+`sim sweep` passed 300 seeds. `sim defaults` fails seed 23 of 40: 64 nodes start together, the run takes the network for calm half a second later, and reads are refused as "starting" for 7 s.
+No vote is sent in that time. It looks like the wait for notices after a start, and was not followed up.
 
 The new timing moved a client's dice in `a_network_splits_at_64_merges_and_shrinks_to_five_nodes_with_its_chunks`, and its read failed. Five of the 130 nodes that it knows are left, and its lookup
 had time for only 40 of its 64 asks. That misses all five about one time in six (calculated). [Using all 64](patches/lost-walks-hurry.patch) would leave one time in thirty, but this draw
