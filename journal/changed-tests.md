@@ -937,6 +937,8 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 
 | test | change, and why it is as strict or no longer applies | checked by an independent reading |
 |---|---|---|
+| `a_newcomer_with_the_least_radius_is_promoted_after_a_merge` | Its newcomer had room for 20 of its 60 chunks, and was promoted only by [a fault](bugs/tiny-newcomer-is-promoted.md). It now has room for 66. A new assertion shows that it still first asks for a radius that the merged section cannot grant. | Not yet. |
+| `notes_to_a_dead_peer_are_bounded_and_hold_up_no_others`, `the_notes_that_a_stranger_draws_do_not_use_up_the_ration_for_a_members_probes`, `a_members_votes_do_not_pass_a_download_limit` | Each sent one note many times, and the transport now leaves repeats out. The notes now differ in their tips, so as many are sent as before. No limit or assertion has changed. | Not yet. |
 | `default_storm` | Its 50 nodes seated 31 elders. It now has 70, and fails unless 43 are seated before the storm. The faults, their times and the load are the same. | Stricter. The faults' flags and the seed are the same, and the seats are asserted. By reading only. |
 | `a_laptop_that_slept_for_a_day_…` | It could take the status from before the sleep for that of the return, as the log is written first. It now waits for a status in which the node is a member after its removal. No limit or assertion has changed. | As strict, by reading: one wait is added, and the demands are the same. |
 | The simulator's judge of deletions, as 0.5.0 changed it | No change. It takes another section's stamp for a proof of a chunk that is taken down. | Sound. A stamp counts only if the prover's disk really had a sound copy, the asker is outside that section, and its own lists name the chunk. So five true copies are still demanded, and a liar's stamp without the bytes is still caught. |
@@ -992,3 +994,6 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `a_gateway_reports_a_lost_quorum_and_missing_copies` | Its nodes have allowances of 300 GB, which it is far from using, as it demands every metric of every alert. | Not yet. |
 | The gateway's tests of its intake and budget | They called parts that [one gate](people-first.md) has replaced, and are now in `admission/tests.rs`, with the same loads and limits. Each reader there has an address of its own, as one address would be refused as heavy. The same holds for the crowds of `past_its_capacity`, `reads_that_queue`, `a_gateway_whose_nodes_are_slow` and `five_thousand_slow_readers`. `a_block_does_not_wait_behind_a_flood_of_chunks` is part of `a_page_or_a_block_…`, whose limit is halved. `large_downloads_that_fill…` now has others read, where it looked at a flag. `it_is_served_in_an_overload` is `what_the_disk_has_is_served_to_a_reader_who_is_held_back`. | Not yet. |
 | The judge of promises | It takes a 429 as it took a 503: as a fair answer, and as a failed read. | Not yet. |
+| `brief_silences_towards_one_elder_after_another_do_not_add_up`, `the_reports_of_elders_that_restart_and_so_take_nothing_back_do_not_add_up` | The liar kept the reports that were sent to it, and a young report now goes only to a collector. So it got none, and the test stopped before its attack. It now gets every report, whoever that is sent to. Times, seeds and assertions are the same. | Not yet. |
+| `repair_is_in_time_on_slow_uplinks_that_would_carry_it_in_two_minutes` | It was an expected failure, and passes with the collector. Its guard against more than two late seeds has gone, as it now allows none. | Not yet. |
+| `a_network_splits_at_64_merges_and_shrinks_to_five_nodes_with_its_chunks` | Its client had to find five living nodes among the 130 that it knew with one lookup, which asks 40 by chance. That [fails one time in six](collector.md#tests) on any build (calculated). A new client now reads every chunk at the first try, and the old one may take five tries for its first read. **That is laxer for the old client.** | Not yet. |

@@ -4,7 +4,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::crypto::Statement;
 use crate::history::{Draft, SignedVote, Slot};
+use crate::wire::Short;
 use crate::{Hash, Network, SecretKey, Signature};
+
+pub use crate::elder::collects;
 
 /// What elders send each other to decide one entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,7 +15,8 @@ pub enum Message {
     /// The sender has started the height in order to decide this draft. A proposer that has no
     /// draft of its own proposes this one.
     Work(Draft),
-    /// The sender wants a height, even an empty one, to see who still votes.
+    /// The sender wants a height, even an empty one, to see who still votes. If the slot is filled, it
+    /// misses the receiver's vote, and wants a [`Self::Present`].
     Heartbeat(Slot),
     /// A round's proposal. Any elder may pass it on.
     Proposal(Proposal),
@@ -20,6 +24,10 @@ pub enum Message {
     Votes(Vec<SignedVote>),
     /// The sender's journal is a copy or lacks votes, and it would have this slot filled without it.
     Restored(Slot),
+    /// One of the others in fewer bytes, in a section that [`collects`].
+    Short(Short),
+    /// The sender has the entry of this slot, and was fit to vote on it. From protocol 6.
+    Present(Slot),
 }
 
 impl Message {
@@ -27,8 +35,9 @@ impl Message {
     pub fn slot(&self) -> Option<Slot> {
         match self {
             Self::Work(draft) | Self::Proposal(Proposal { draft, .. }) => Some(draft.header.slot()),
-            Self::Heartbeat(slot) | Self::Restored(slot) => Some(*slot),
+            Self::Heartbeat(slot) | Self::Restored(slot) | Self::Present(slot) => Some(*slot),
             Self::Votes(votes) => Some(votes.first()?.vote.slot),
+            Self::Short(short) => short.slot(),
         }
     }
 }

@@ -7,7 +7,7 @@ use std::ops::{AddAssign, Sub};
 use sectionstore_protocol::allowance::read_bytes;
 use sectionstore_protocol::io::CallId;
 use sectionstore_protocol::wire::{
-    Call, MAX_CONTROL_BYTES, Note, NoteBody, Priority, Reply, Request, Response, custody,
+    Call, MAX_CONTROL_BYTES, Note, NoteBody, Priority, Reply, Request, Response, Sending, custody,
     max_message_bytes,
 };
 use sectionstore_protocol::{Params, PublicKey, codec};
@@ -91,6 +91,10 @@ pub struct Envelope {
     pub(crate) receiver: PublicKey,
     /// Which call of which of the caller's lives a reply belongs to.
     pub(crate) call: Option<(u32, CallId)>,
+    /// The same for a note, whose sender hears what becomes of it.
+    pub(crate) sending: Option<(u32, Sending)>,
+    /// What travels in the place of a note that has a short form. Checks and filters see the note in full.
+    pub(crate) short: Option<Box<Note>>,
 }
 
 impl Envelope {
@@ -168,7 +172,7 @@ impl From<&NoteBody> for Kind {
             NoteBody::Report(_) => Self::Report,
             NoteBody::Ready(_) => Self::Ready,
             NoteBody::MemberRequest(_) | NoteBody::Leaving => Self::MemberRequest,
-            NoteBody::Suspect(_) => Self::Suspect,
+            NoteBody::Suspect(_) | NoteBody::Withdrawn(_) => Self::Suspect,
             NoteBody::Equivocation(_) => Self::Equivocation,
             NoteBody::Merge => Self::Merge,
             NoteBody::Decided { .. } => Self::Decided,

@@ -52,7 +52,11 @@ pub(crate) fn paced(first: Bytes, rest: impl Pieces, lease: Lease) -> impl Paced
             };
             Ok(bytes.map(|bytes| {
                 let (sender, dropped) = oneshot::channel();
-                let piece = Bytes::from_owner(BodyPiece { bytes, _lease: lease.clone(), _dropped: Some(sender) });
+                let piece = Bytes::from_owner(BodyPiece {
+                    bytes,
+                    _lease: lease.clone(),
+                    _dropped: Some(sender),
+                });
                 ((piece, waited), (Last::Given(Instant::now(), dropped), rest, lease))
             }))
         },

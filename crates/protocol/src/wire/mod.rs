@@ -8,9 +8,12 @@
 
 pub mod custody;
 mod reads;
+mod repeats;
+mod short;
 mod verified;
 mod versions;
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
@@ -21,6 +24,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use reads::{Class, ClassedRead, Left, Metered, ReadAnswer};
+pub use repeats::{Repeats, Sending};
+pub use short::Short;
 pub use verified::{Verified, verify_ahead};
 pub use versions::Versioned;
 
@@ -28,8 +33,8 @@ use crate::chunk::{BadChunk, Chunk, Slice};
 use crate::contact::NodeInfo;
 use crate::crypto::Statement;
 use crate::history::{
-    Candidate, Certified, Entry, Equivocation, Generation, Invalid, Join, MemberRequest, Report,
-    Slot, Summons, Tip,
+    Candidate, Certified, Entry, Equivocation, Generation, Invalid, Join, MemberRequest,
+    Observation, Report, Slot, Summons, Term, Tip,
 };
 use crate::map::Correction;
 use crate::names::{Name, StampedVersion};
@@ -113,6 +118,14 @@ pub struct Note {
     pub tip: Tip,
     /// What it says.
     pub body: NoteBody,
+}
+
+impl Note {
+    /// The note in full, if it has a [`Short`] form of `term`.
+    pub fn lengthened(&self, term: &Term) -> Option<Self> {
+        let NoteBody::Consensus(message) = &self.body else { return None };
+        Some(Self { tip: self.tip, body: NoteBody::Consensus(message.lengthened(term)?) })
+    }
 }
 
 /// What can be asked of a node. Any request may be answered with [`Response::Refused`].
@@ -271,8 +284,9 @@ pub enum Response {
     Contacts(Vec<Contact>),
     /// The request will be considered. Only the history says whether it was granted.
     Noted,
-    /// What the elder holds of the caller's votes for the entry after the reply's tip.
-    /// An honest one has five messages at most, and then a [`consensus::Message::Restored`] if its journal is a copy.
+    /// What the elder holds of the caller's votes for the entry after the reply's tip, and the
+    /// proposal and polka on which the caller may have given votes to a collector.
+    /// An honest one has seven messages at most, and then a [`consensus::Message::Restored`] if its journal is a copy.
     OwnVotes(
         #[serde(deserialize_with = "crate::codec::at_most::<32, _, _>")] Vec<consensus::Message>,
     ),
@@ -408,6 +422,9 @@ pub enum NoteBody {
     Refounded(Arc<Certified>),
     /// To whoever probes the sender, or answers its probe: a lookup at the sender shows a fork.
     Forked,
+    /// Between elders: a collector may hold a report with these accusations, by which its signer no longer
+    /// stands. From protocol 6.
+    Withdrawn(BTreeSet<Observation>),
 }
 
 /// A holder's statement that it has a chunk on disk.

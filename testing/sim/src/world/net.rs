@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sectionstore_protocol::io::{CallError, CallId, NetOp, Origin, RequestId};
-use sectionstore_protocol::wire::{Call, Note, Priority, Reply, Request, note_timeout};
-use sectionstore_protocol::{Peer, PublicKey, Time};
+use sectionstore_protocol::wire::{Call, Note, NoteBody, Priority, Reply, Request, note_timeout};
+use sectionstore_protocol::{Peer, PublicKey, Time, codec, consensus};
 
 use super::{Event, World, require};
 use crate::check::{Violation, ensure};
@@ -81,7 +81,11 @@ struct Transfer {
 }
 
 impl World {
-    pub(super) fn execute(&mut self, from: HostId, op: NetOp) {
+    pub(super) fn execute(&mut self, from: HostId, mut op: NetOp) {
+        let short = match &mut op {
+            NetOp::Notify { note, .. } => self.lengthen(note),
+            _ => None,
+        };
         self.watch_signatures(from, &op);
         match op {
             NetOp::Call { id, to, call, timeout } => self.place_call(from, id, &to, call, timeout),
@@ -93,15 +97,43 @@ impl World {
                 }
             }
             NetOp::Reply { id, reply } => self.answer(from, id, reply),
-            NetOp::Notify { to, note } => {
-                let note = match self.host(from).liar {
-                    Some(_) => self.lie(from, |liar, cx| liar.note(cx, to.key, note)).0,
-                    None => Some(note),
-                };
-                if let (Some(note), Ok(Some(host))) = (note, self.dial(from, &to)) {
-                    self.send(self.envelope(from, (host, to.key), Message::Note(note)));
-                }
-            }
+            NetOp::Notify { to, note } => self.notify(from, &to, note, short),
+        }
+    }
+
+    /// Writes `note` out in full if it has a short form, and then gives that.
+    fn lengthen(&self, note: &mut Note) -> Option<Box<Note>> {
+        let NoteBody::Consensus(consensus::Message::Short(_)) = note.body else { return None };
+        let long = self.history.section_at(note.tip).and_then(|it| note.lengthened(&it.authority));
+        Some(Box::new(std::mem::replace(note, long.expect("it is of its sender's term"))))
+    }
+
+    /// A liar repeats itself as often as it likes.
+    fn notify(&mut self, from: HostId, to: &Peer, note: Note, short: Option<Box<Note>>) {
+        let (now, life) = (self.now, self.host(from).life);
+        let is_liar = self.host(from).liar.is_some();
+        let note = match is_liar {
+            true => self.lie(from, |liar, cx| liar.note(cx, to.key, note)).0,
+            false => Some(note),
+        };
+        let (Some(note), Ok(Some(host))) = (note, self.dial(from, to)) else { return };
+        let sending = self.process(from).repeats.admit(now, to, &note);
+        if sending.is_some() || is_liar {
+            let mut envelope = self.envelope(from, (host, to.key), Message::Note(note));
+            envelope.sending = sending.map(|sending| (life, sending));
+            envelope.short = short.filter(|_| !is_liar);
+            self.send(envelope);
+        }
+    }
+
+    /// Tells the sender of a note whether it `has_arrived`.
+    fn end_note(&mut self, envelope: &Envelope, has_arrived: bool) {
+        let host = self.host_mut(envelope.from);
+        let sending = envelope.sending.filter(|(life, _)| *life == host.life);
+        match (sending, &mut host.process) {
+            (Some((_, sending)), Some(process)) if has_arrived => process.repeats.arrived(sending),
+            (Some((_, sending)), Some(process)) => process.repeats.lost(sending),
+            _ => {}
         }
     }
 
@@ -160,6 +192,8 @@ impl World {
             sender: self.host(from).key,
             receiver: asked.key,
             call: asked.call,
+            sending: None,
+            short: None,
         });
         if delay.is_zero() {
             self.send(envelope);
@@ -212,7 +246,19 @@ impl World {
             Message::Reply(_) => panic!("a reply needs a call"),
         };
         let (sender, (to, receiver)) = (self.host(from).key, to);
-        Box::new(Envelope { from, to, kind, priority, message, sender, receiver, call: None })
+        let (call, sending, short) = (None, None, None);
+        Box::new(Envelope {
+            from,
+            to,
+            kind,
+            priority,
+            message,
+            sender,
+            receiver,
+            call,
+            sending,
+            short,
+        })
     }
 
     /// The call that `envelope` is the request or the reply of, if it has not ended.
@@ -225,7 +271,8 @@ impl World {
 
     pub(super) fn send(&mut self, envelope: Box<Envelope>) {
         let Envelope { from, to, kind, ref message, .. } = *envelope;
-        let (bytes, chunk_bytes) = (message.encoded_len() as u64, message.chunk_bytes() as u64);
+        let len = envelope.short.as_ref().map_or_else(|| message.encoded_len(), codec::encoded_len);
+        let (bytes, chunk_bytes) = (len as u64, message.chunk_bytes() as u64);
         if !message.fits(bytes as usize, &self.setup.params) {
             let is_lie = self.host(from).liar.is_some();
             return require(ensure(is_lie, Violation::TooLarge(from, kind, bytes)));
@@ -239,7 +286,7 @@ impl World {
             return;
         }
         if !self.count_traffic(&envelope, weight) {
-            return;
+            return self.end_note(&envelope, false);
         }
         self.trace.mix([from.0.into(), to.0.into(), kind as u64, bytes]);
         self.trace.tell(Detail::Messages, self.now, format_args!("{from:?}>{to:?} {message:?}"));
@@ -318,6 +365,7 @@ impl World {
         }
         let mut open_cuts = self.net.cuts.iter().filter(|cut| cut.healed.is_none());
         if lost || open_cuts.any(|cut| cut.blocks(envelope.from, envelope.to)) {
+            self.end_note(&envelope, false);
             return self.trace.tell(Detail::Messages, self.now, format_args!("lost"));
         }
         if self.rng.f64() < conditions.duplication {
@@ -328,16 +376,21 @@ impl World {
     }
 
     pub(super) fn arrive(&mut self, envelope: Envelope) {
-        let Envelope { from, to, kind, priority, message, sender, receiver, call } = envelope;
-        let (now, host) = (self.now, self.host_mut(to));
+        let host = self.host(envelope.to);
+        self.end_note(&envelope, host.process.is_some() && host.key == envelope.receiver);
+        let Envelope { from, to, kind, priority, message, sender, receiver, call, short, .. } =
+            envelope;
+        let (now, life, host) = (self.now, self.host(from).life, self.host_mut(to));
         let Some(process) = host.process.as_mut().filter(|_| host.key == receiver) else { return };
-        process.note_connection(now, from);
+        process.note_connection(now, from, life, &sender);
         let (lie, delay) = match host.liar {
             Some(_) => self.lie(to, |liar, cx| liar.hear(cx, sender, &message)),
             None => (None, Duration::ZERO),
         };
         match message {
-            Message::Note(note) => self.input(to, Input::Note(sender, note)),
+            Message::Note(note) => {
+                self.input(to, Input::Note(sender, short.map_or(note, |it| *it)))
+            }
             Message::Reply(reply) => {
                 if let Some((_, id)) = call.filter(|(life, _)| *life == self.host(to).life) {
                     self.watch_answer(to, id, reply.tip);

@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use super::ballots::{Ballots, is_far, voters};
+use super::ballots::{Ballots, is_far};
 use super::gossip::ring;
 use super::log::Log;
 use crate::PublicKey;
@@ -78,9 +78,9 @@ impl RecentVotes {
         self.awaited.truncate(AWAITED_KEPT);
     }
 
-    /// Whether `slot` is among those kept.
-    pub fn has(&self, slot: Slot) -> bool {
-        self.slots.iter().any(|(ballots, ..)| ballots.slot == slot)
+    /// How many slots have ended since `slot`, and its votes, if it is among those kept.
+    pub fn find(&self, slot: Slot) -> Option<(usize, &Ballots)> {
+        self.slots.iter().map(|(ballots, _)| ballots).enumerate().find(|(_, it)| it.slot == slot)
     }
 
     /// Whether `slot` is among those kept, and `key` had a seat in it.
@@ -88,23 +88,28 @@ impl RecentVotes {
         self.slots.iter().any(|(ballots, _)| ballots.slot == slot && ballots.has_seat(key))
     }
 
-    /// Takes late votes, and gives the elders who are thus shown to have voted in the latest slot.
+    /// The latest slot.
+    pub fn latest(&self) -> Option<Slot> {
+        self.slots.front().map(|(ballots, _)| ballots.slot)
+    }
+
+    /// Takes late votes. If they are genuine, it gives how many slots have ended since theirs.
     pub fn admit(
         &mut self,
         cx: &mut Context,
         log: &mut Log,
         votes: &[SignedVote],
-    ) -> BTreeSet<PublicKey> {
+    ) -> Option<usize> {
         for (age, (ballots, decision)) in self.slots.iter_mut().enumerate() {
             let near = votes.iter().all(|signed| !is_far(signed.vote.round, decision.round));
             if near && ballots.verify(cx.network, votes) {
                 let new: Vec<_> = votes.iter().filter(|vote| ballots.add(**vote)).collect();
                 pass_on(cx, log, ballots, *decision, new.into_iter());
                 self.evidence.extend(ballots.take_evidence());
-                return voters(votes.iter().filter(|_| age == 0));
+                return Some(age);
             }
         }
-        BTreeSet::new()
+        None
     }
 
     /// New evidence.
