@@ -247,6 +247,21 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_month_that_0_5_0_began_lends_nothing_that_its_repair_needs() {
+        // Half of the month has gone. Without more readers, the first ends at 73% of its limit, and the second at 86%.
+        for (served, lends) in [(130_000_000, true), (0, false)] {
+            let dir = tempfile::tempdir().unwrap();
+            let months =
+                serde_json::json!({ "2101-01": { "used": 430_000_000, "served": served } });
+            fs::write(dir.path().join(FILE), months.to_string()).unwrap();
+            let mut ledger = TrafficLedger::open(dir.path().into(), LIMIT).await.unwrap();
+            ledger.follow(at("2101-01-16T12:00"), LIMIT).await;
+            let reserve = ledger.meter.look(|books| books.allowance.reserve());
+            assert_eq!(reserve > 50_000_000, lends, "{reserve}");
+        }
+    }
+
+    #[tokio::test]
     async fn a_new_month_begins_at_nothing_and_a_wrong_clock_erases_none() {
         let dir = tempfile::tempdir().unwrap();
         let mut ledger = TrafficLedger::open(dir.path().into(), LIMIT).await.unwrap();

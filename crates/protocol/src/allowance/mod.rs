@@ -118,17 +118,33 @@ pub struct Allowance {
 
 /// One month's traffic. It is all that a node must remember across a restart.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "WrittenMonth")]
 pub struct Month {
     /// Bytes sent and received, with their packets' headers.
     pub used: u64,
     /// Those of them that were chunks for readers.
     pub served: u64,
     /// Those that were for no stranger: votes, probes and repair.
-    #[serde(default)]
     pub upkeep: u64,
     /// What people's reads have borrowed from the month's later hours, and no hour has repaid yet.
-    #[serde(default)]
     pub debt: u64,
+}
+
+/// A [`Month`] as any release has written it. 0.5.0 counted no upkeep and lent nothing.
+#[derive(Deserialize)]
+struct WrittenMonth {
+    used: u64,
+    served: u64,
+    upkeep: Option<u64>,
+    #[serde(default)]
+    debt: u64,
+}
+
+impl From<WrittenMonth> for Month {
+    fn from(WrittenMonth { used, served, upkeep, debt }: WrittenMonth) -> Self {
+        // With none, a node that is upgraded in the middle of a month would lend what its repair needs.
+        Self { used, served, upkeep: upkeep.unwrap_or(used.saturating_sub(served)), debt }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
