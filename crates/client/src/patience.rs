@@ -8,9 +8,10 @@
 //! once a read of it has failed between two answers of its section, unless all that would hold it are away: that is
 //! waited for too, and does not keep the section's other chunks from being read.
 //!
-//! A read or a check that nodes refuse for their allowances waits for the next hour.
+//! A read or a check that nodes refuse for their allowances waits for the next hour. Meanwhile a node may shut the
+//! client's address out, as for what a gateway at that address sends. So silence after a refusal is waited out too.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -51,6 +52,8 @@ const RECOVERY: Duration = Duration::from_secs(30);
 const NEXT_HOUR: Duration = Duration::from_secs(3600);
 /// If so many waits in a row bring nothing, others take each hour first, or the refusals are lies.
 const WAITS_IN_VAIN: u32 = 3;
+/// A node that has shut the client out has so long to answer again, once its hour has ended.
+const REOPENING: Duration = Duration::from_secs(120);
 
 /// What a patient client has begun to wait for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,8 +70,8 @@ pub(crate) struct Patience {
     awaits_allowances: AtomicBool,
     /// The end of the wait for allowances that was last told of.
     told_until: Mutex<Option<Instant>>,
-    /// The nodes whose last answer to a check was a refusal for their allowance.
-    short: Mutex<BTreeSet<PublicKey>>,
+    /// The nodes whose last answer to a check was a refusal for their allowance, and when each has more.
+    short: Mutex<BTreeMap<PublicKey, Instant>>,
     /// When a lookup was last waited for.
     last_outage: Mutex<Option<Instant>>,
 }
@@ -106,14 +109,31 @@ impl Patience {
     }
 
     /// Notes the `answer` of a `node` that was first asked `since` then, and says whether to ask again, after a pause.
-    pub async fn outlasts_check(&self, node: PublicKey, since: Instant, answer: &Response) -> bool {
-        let Response::Refused(Refusal::Allowance { seconds }) = *answer else {
+    pub async fn outlasts_check(
+        &self,
+        node: PublicKey,
+        since: Instant,
+        answer: Option<&Response>,
+    ) -> bool {
+        let renews = match answer {
+            Some(&Response::Refused(Refusal::Allowance { seconds })) => {
+                Some(Instant::now() + Duration::from_secs(seconds.into()))
+            }
+            Some(_) => None,
+            None => lock(&self.short).get(&node).copied().filter(may_be_shut_out),
+        };
+        let Some(renews) = renews else {
             lock(&self.short).remove(&node);
             return false;
         };
-        lock(&self.short).insert(node);
-        self.outlasts_allowances(since, Duration::from_secs(seconds.into())).await
+        lock(&self.short).insert(node, renews);
+        self.outlasts_allowances(since, renews - Instant::now()).await
     }
+}
+
+/// Whether an allowance that `renews` then may be why its node is silent.
+fn may_be_shut_out(renews: &Instant) -> bool {
+    renews.elapsed() < REOPENING
 }
 
 impl Client {
@@ -437,12 +457,22 @@ impl<S: Sections> ChunkSource for Patient<S> {
     ) -> BoxFuture<'_, Result<Bytes, Error>> {
         Box::pin(async move {
             let mut has_answered = false;
-            let mut last_away = None;
+            let (mut last_away, mut renews) = (None, None);
             loop {
                 if self.is_given_up(&chunk) {
                     return Err(Error::Unavailable(chunk));
                 }
-                let read = self.source.read(chunk, range.clone(), len).await;
+                let mut read = self.source.read(chunk, range.clone(), len).await;
+                match (&read, renews.filter(may_be_shut_out)) {
+                    (Err(Error::Allowance { wait }), _) => renews = Some(Instant::now() + *wait),
+                    (
+                        Err(Error::Unavailable(_) | Error::Lookup(LookupError::NoAnswer)),
+                        Some(at),
+                    ) => {
+                        read = Err(Error::Allowance { wait: at - Instant::now() });
+                    }
+                    _ => {}
+                }
                 if let Err(Error::Allowance { wait }) = read {
                     let since = *lock(&self.state).short_since.get_or_insert_with(Instant::now);
                     if self.sections.is_taken_down(chunk).await? {

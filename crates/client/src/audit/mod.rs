@@ -151,8 +151,14 @@ pub trait Nodes {
         None
     }
 
-    /// Whether to ask `node` again, as its `answer` is that its allowance is short. If so, this has paused.
-    async fn outlasts(&self, _node: PublicKey, _since: Instant, _answer: &Response) -> bool {
+    /// Whether to ask `node` again, as its `answer`, or the last before its silence, is that its allowance is short.
+    /// If so, this has paused.
+    async fn outlasts(
+        &self,
+        _node: PublicKey,
+        _since: Instant,
+        _answer: Option<&Response>,
+    ) -> bool {
         false
     }
 
@@ -160,11 +166,11 @@ pub trait Nodes {
     async fn ask(&self, section: &Section, node: PublicKey, request: Request) -> Option<Response> {
         let began = Instant::now();
         for attempt in 1..=ATTEMPTS {
-            let mut answer = self.call(section, node, request.clone()).await?;
-            while self.outlasts(node, began, &answer).await {
-                answer = self.call(section, node, request.clone()).await?;
+            let mut answer = self.call(section, node, request.clone()).await;
+            while self.outlasts(node, began, answer.as_ref()).await {
+                answer = self.call(section, node, request.clone()).await;
             }
-            match answer {
+            match answer? {
                 Response::Refused(
                     Refusal::Busy | Refusal::Starting | Refusal::Allowance { .. },
                 ) => tokio::time::sleep(PAUSE * attempt).await,
@@ -191,7 +197,7 @@ impl Nodes for Client {
         reply.ok().map(|reply| reply.response)
     }
 
-    async fn outlasts(&self, node: PublicKey, since: Instant, answer: &Response) -> bool {
+    async fn outlasts(&self, node: PublicKey, since: Instant, answer: Option<&Response>) -> bool {
         let Some(patience) = &self.patience else { return false };
         patience.outlasts_check(node, since, answer).await
     }

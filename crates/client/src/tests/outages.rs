@@ -384,6 +384,10 @@ async fn the_first_chunk_is_read_again_if_an_outage_has_only_just_ended() {
     assert_eq!(source.read(page(1), None, 0).await.unwrap(), &b"1"[..]);
 }
 
+fn minutes(count: u64) -> Duration {
+    Duration::from_secs(60 * count)
+}
+
 /// Refuses all reads until then, and says that it has more after so long.
 struct Short(Arc<Memory>, Instant, Duration);
 
@@ -407,7 +411,6 @@ impl crate::ChunkSource for Short {
 
 #[tokio::test(start_paused = true)]
 async fn a_get_waits_for_the_allowances_next_hour_but_not_for_the_next_month_or_for_ever() {
-    let minutes = |count: u64| Duration::from_secs(60 * count);
     // For how long they are short, what they say, and after how many minutes the `get` ends.
     for (short, said, ends) in [(50, 50, 50), (9000, 9000, 0), (9000, 30, 180)] {
         let ((memory, link, ..), to) = (book().await, tempdir().unwrap());
@@ -425,4 +428,51 @@ async fn a_get_waits_for_the_allowances_next_hour_but_not_for_the_next_month_or_
             assert!(got.unwrap_err().to_string().contains("allowances of traffic"));
         }
     }
+}
+
+/// Refuses reads for five minutes from then, is silent for so long, and then has the chunks.
+struct ShutsOut(Arc<Memory>, Instant, Duration);
+
+impl crate::ChunkSource for ShutsOut {
+    fn chunk_bytes(&self) -> usize {
+        MIB
+    }
+
+    fn read(
+        &self,
+        chunk: Address,
+        range: Option<std::ops::Range<u32>>,
+        len: u32,
+    ) -> futures_util::future::BoxFuture<'_, Result<bytes::Bytes, Error>> {
+        let error = match self.1.elapsed() {
+            age if age < minutes(5) => Error::Allowance { wait: minutes(50) - age },
+            age if age < minutes(5) + self.2 => Error::Unavailable(chunk),
+            _ => return self.0.read(chunk, range, len),
+        };
+        Box::pin(async move { Err(error) })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_get_that_is_shut_out_while_it_waits_goes_on_in_the_next_hour() {
+    // In the second, the nodes have died.
+    for (silence, ends, is_read) in [(45, 50, true), (9000, 52, false)] {
+        let ((memory, link, ..), to, began) = (book().await, tempdir().unwrap(), Instant::now());
+        let source = Arc::new(ShutsOut(memory.clone(), began, minutes(silence)));
+        let reader = Reader::new(patience::source(source, memory, Patience::new(PATIENCE, drop)));
+        let got = reader.get(&link, &to.path().join("copy"), |_| {}).await;
+        assert_eq!((began.elapsed().as_secs() / 60, got.is_ok()), (ends, is_read), "{got:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_audit_waits_for_a_silent_node_only_until_the_hour_that_it_has_named() {
+    use sectionstore_protocol::wire::{Refusal, Response};
+    let (patience, began) = (Patience::new(PATIENCE, drop), Instant::now());
+    let node = sectionstore_protocol::testing::key("node", 0).public();
+    assert!(!patience.outlasts_check(node, began, None).await);
+    let refusal = Response::Refused(Refusal::Allowance { seconds: 50 * 60 });
+    assert!(patience.outlasts_check(node, began, Some(&refusal)).await);
+    while patience.outlasts_check(node, began, None).await {}
+    assert_eq!(began.elapsed().as_secs() / 60, 52);
 }
