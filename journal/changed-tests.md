@@ -980,7 +980,7 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `ticket-lacks-new-contacts-after-require-protocol.py` | Deleted, as no fix is possible. `a_ticket_that_lacks_the_new_notice_is_not_said_to_spread_it` holds that the command says so. | laxer, and mended: `the_ticket_gets_new_contacts_although_an_offline_notice_was_carried_away` is expected to fail |
 | `a_signed_refounding_that_was_never_delivered_is_void_once_the_root_signs_anything_else` (expected failure) | It gave a section a whole entry, consents included, which must be obeyed however late. A file no longer has those. `a_signed_order_that_was_never_delivered_gets_no_consent_once_its_section_has_gone_on` tests that with the nodes' own answers. The simulator's helper for re-foundings now also summons each node. | as strict for a dropped file. The limit of an entry that is already complete now has no test |
 | `no_command_brings_back_the_settings_of_a_backup_that_has_outnumbered_the_network`, `a_purge_deletes_nothing_that_the_network_still_serves` | In the first, the backup signs `home` and not `relays`, which can no longer outnumber a setting. The second gives `--take-down all`. Both check what they did. | as strict |
-| `a_node_that_runs_low_…`, `one_source_gets_half_of_the_hour_…`, the simulator's `allowances` and `blackouts` | Where they demanded "busy" of an allowance, they demand the refusal that names it. Where they forbade "busy", they forbid both. | Not yet. |
-| `a_gateway_reports_a_lost_quorum_and_missing_copies` | Its nodes have allowances of 300 GB, which it is far from using, as it demands every metric of every alert. | Not yet. |
+| `a_node_that_runs_low_…`, `one_source_gets_half_of_the_hour_…`, the simulator's `allowances` and `blackouts` | Where they demanded "busy" of an allowance, they demand the refusal that names it. Where they forbade "busy", they forbid both. | stricter, by an independent test's reading: the cause must be named too, and no limit, workload or seed has changed |
+| `a_gateway_reports_a_lost_quorum_and_missing_copies` | Its nodes have allowances of 300 GB, which it is far from using, as it demands every metric of every alert. | as strict, by the same: it demands all that it did, and three metrics more |
 | The gateway's tests of its intake and budget | They called parts that [one gate](people-first.md) has replaced, and are now in `admission/tests.rs`, with the same loads and limits. Each reader there has an address of its own, as one address would be refused as heavy. The same holds for the crowds of `past_its_capacity`, `reads_that_queue`, `a_gateway_whose_nodes_are_slow` and `five_thousand_slow_readers`. `a_block_does_not_wait_behind_a_flood_of_chunks` is part of `a_page_or_a_block_…`, whose limit is halved. `large_downloads_that_fill…` now has others read, where it looked at a flag. `it_is_served_in_an_overload` is `what_the_disk_has_is_served_to_a_reader_who_is_held_back`. | Not yet. |
 | The judge of promises | It takes a 429 as it took a 503: as a fair answer, and as a failed read. | Not yet. |

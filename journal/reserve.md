@@ -86,7 +86,8 @@ These were reasoned, and not measured:
 - A crawler that passes for people gets the reserve in about six hours of a home's uplink. People then share the gateway's hour with it, and mostly fail.
 - Crawlers that call the nodes themselves keep their share whatever people owe. Beside a dozen of those, the reserve carries little more than the ordinary month.
 - Borrowed traffic is missing later. Under such a crawl, bulk reads and uploads get nothing for longer at the month's end than before (the table).
-- Readers can make a node rest if its votes and repair alone take about 60% of its allowance, as before: the shares do not look ahead. A large repair that comes after the reserve has been drawn to 87% can too.
+- Readers can make a node rest if its votes and repair alone take about 60% of its allowance, as before: the shares do not look ahead. A large repair that comes after the reserve has been drained can too: with 36 GB in the last day the month ends at 277 GB, and at 269 without a reserve. Both are expected failures.
+  Holding the shares to the forecast of upkeep would mend the first. It was not tried, as the forecast takes a joiner's share for a month's pace, and such a node would serve nobody for days.
 - Some two hundred sources of rubbish still have all strangers shut out, a gateway with a grant among them.
 - Nodes of 0.5.0 lend nothing and say only "busy". While many are left, they serve crawlers and people alike, and the gateway knows nothing of their allowances.
 - One liar can make a lost chunk look like a short allowance. `get` then waits for up to three hours.

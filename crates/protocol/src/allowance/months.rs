@@ -225,6 +225,28 @@ fn a_crawler_that_passes_for_people_makes_no_node_rest_that_would_not_without_th
 }
 
 #[test]
+#[should_panic(expected = "readers have made it rest")]
+fn readers_make_no_node_rest_whose_votes_and_repair_take_two_thirds_of_its_allowance() {
+    let calm = Plan { upkeep: 200 * GB, ..Plan::default() };
+    let crawled = calm.clone().crawled(12).run(0);
+    crawled.tell("two thirds");
+    assert!(!calm.run(0).rests());
+    assert!(!crawled.rests(), "readers have made it rest");
+}
+
+#[test]
+#[should_panic(expected = "the reserve has made it rest")]
+fn a_large_repair_that_follows_a_drained_reserve_makes_no_node_rest() {
+    let mut plan = Plan { repair: (HOURS - 12, 36 * GB), ..Plan::ordinary(8) }.crawled(12);
+    plan.crawlers.extend(&plan.gateways);
+    let (home, before) = (plan.run(0), without_classes(plan).run(0));
+    home.tell("a late repair");
+    before.tell("  without classes");
+    assert!(!before.rests());
+    assert!(!home.rests(), "the reserve has made it rest");
+}
+
+#[test]
 fn a_crawler_that_passes_for_people_leaves_other_sources_most_of_each_hour() {
     let other = |is_crawled| {
         let mut home = Home::new(0);

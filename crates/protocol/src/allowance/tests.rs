@@ -190,7 +190,7 @@ fn a_few_dozen_sources_of_rubbish_leave_a_reader_a_chunk() {
     }
 }
 
-/// `docs/volunteers.md` says: "So readers alone never make it rest."
+/// `docs/volunteers.md` promises this of a node with little repair.
 #[test]
 fn strangers_alone_never_make_a_node_step_aside() {
     for sources in [8, 100] {
