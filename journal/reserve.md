@@ -91,3 +91,7 @@ These were reasoned, and not measured:
 - Some two hundred sources of rubbish still have all strangers shut out, a gateway with a grant among them.
 - Nodes of 0.5.0 lend nothing and say only "busy". While many are left, they serve crawlers and people alike, and the gateway knows nothing of their allowances.
 - One liar can make a lost chunk look like a short allowance. `get` then waits for up to three hours.
+
+## One read asks when a hold ends
+
+With the collector's dice, 202 of a crawl's 1,800 bulk reads reached exhausted nodes, where the scenario allows 200. Each time a node's hold ended, every read of that moment asked it. Now one does, and the others are held for two more seconds. That leaves 46 to 54.

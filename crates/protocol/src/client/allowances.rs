@@ -15,6 +15,8 @@ use crate::{PublicKey, Time};
 pub const BULK_HOLD: Duration = Duration::from_secs(60);
 /// The same for people, whose reserve also comes back when a grant is shown.
 const PERSON_HOLD: Duration = Duration::from_secs(5);
+/// Once a hold on bulk has ended, one read asks the node, and the others wait so long for its answer.
+const PROBE_HOLD: Duration = Duration::from_secs(2);
 /// The month's figures change slowly, and an idle gateway hears them seldom.
 const FORGET_AFTER: Duration = Duration::from_secs(3600);
 /// Bulk is held back as a whole once so many of every three nodes have nothing for it. One chunk in
@@ -49,6 +51,7 @@ struct Refused {
     len: u32,
     holds_until: Time,
     renews: Time,
+    is_probed: bool,
 }
 
 impl Allowances {
@@ -66,8 +69,19 @@ impl Allowances {
     ) {
         let is_person = class == Some(Class::Person);
         let hold = wait.min(if is_person { PERSON_HOLD } else { BULK_HOLD });
-        let refused = Refused { len, holds_until: now + hold, renews: now + wait };
+        let refused =
+            Refused { len, holds_until: now + hold, renews: now + wait, is_probed: false };
         self.refusals.insert((by, is_person), refused);
+    }
+
+    /// A bulk read is asking the node. If that has lately refused one, no other need ask meanwhile.
+    pub fn probe(&mut self, now: Time, node: PublicKey) {
+        if let Some(refused) = self.refusals.get_mut(&(node, false))
+            && (refused.holds_until..refused.holds_until + BULK_HOLD).contains(&now)
+            && !refused.is_probed
+        {
+            (refused.holds_until, refused.is_probed) = (refused.renews.min(now + PROBE_HOLD), true);
+        }
     }
 
     /// When the node will have more, if it is not to be asked for such a read now.
@@ -84,7 +98,7 @@ impl Allowances {
     /// This takes time for each node. A node counts as short if it has less than `chunk_bytes`.
     pub fn sum_up(&mut self, now: Time, chunk_bytes: usize) -> TrafficLeft {
         self.heard.retain(|_, (at, _)| now < *at + FORGET_AFTER);
-        self.refusals.retain(|_, refused| now < refused.holds_until);
+        self.refusals.retain(|_, refused| now < refused.holds_until + BULK_HOLD);
         let (mut lately, mut waits) = (0, Vec::new());
         let (mut months, mut reserves) = (Vec::new(), Vec::new());
         for (at, left) in self.heard.values() {
@@ -145,6 +159,21 @@ mod tests {
         };
         assert_eq!(wait(8, 4, 10), Some(590));
         assert_eq!([wait(7, 5, 10), wait(3, 0, 10), wait(8, 4, 60)], [None; 3]);
+    }
+
+    #[test]
+    fn one_bulk_read_at_a_time_asks_a_node_whose_hold_has_ended_and_only_once() {
+        let (mut allowances, node) = (Allowances::default(), key("node", 0).public());
+        let (at, read) = (|seconds| Time(Duration::from_secs(seconds)), (Some(Class::Bulk), 1));
+        allowances.refused(at(0), node, read, Duration::from_secs(600));
+        let held = [59, 60, 60, 61, 62, 62].map(|second| {
+            let is_held = allowances.held(at(second), node, read).is_some();
+            if !is_held {
+                allowances.probe(at(second), node);
+            }
+            is_held
+        });
+        assert_eq!(held, [true, false, true, true, false, false]);
     }
 
     #[test]

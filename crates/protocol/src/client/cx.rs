@@ -254,6 +254,9 @@ impl Cx<'_> {
         range: Option<Range<u32>>,
         len: u32,
     ) -> CallId {
+        if class == Some(Class::Bulk) {
+            self.shared.allowances.probe(self.shared.now, from);
+        }
         self.send(from, Request::read_as(class, self.op.address, range), len, READ_TIMEOUT)
     }
 

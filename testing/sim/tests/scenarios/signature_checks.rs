@@ -173,6 +173,14 @@ fn forge_a_stamp() {
     assert!(!matches!(world.ask(holder, ask).unwrap().response, Response::Receipt(_)));
 }
 
+fn forge_a_grant_for_reading() {
+    let world = world();
+    let (network, steward) = (world.network(), world.cast().steward());
+    let forger = StewardKey { secret: key("forger", 0), issuer: steward.issuer };
+    let issue = |by| Grant::issue_for_reading(network, by, key("gateway", 0));
+    assert!(issue(&steward).is_genuine(network) && !issue(&forger).is_genuine(network));
+}
+
 /// The thief of a revoked grant hands a chunk over, as a node of another section would.
 fn pose_as_a_node() {
     let mut world = world();
@@ -432,6 +440,7 @@ fn every_signature_check_refuses_something() {
 
     forge_an_invite();
     forge_a_stamp();
+    forge_a_grant_for_reading();
     forge_for_a_fellow();
     pose_as_a_node();
     forge_a_voucher();
