@@ -128,3 +128,19 @@ tests of the order of copies failed (`s26_…`). Without it they pass, one of th
 - **Reports and votes fill the links.** That is so only without a quorum. In 0.4.0's run the dead were all removed 20 s after the last death, and the jam went on.
 - **The dead were not removed.** That was [the judge's old map](stale-census.md).
 - **A late copy is its source's fault.** Changes 9 to 18 all assumed so. Only the counts of both ends, side by side, showed the receiver.
+
+## Again for 0.6.0
+
+[Leaving needless repeats out](../repeats.md) does not close this. `drops` ran twice, on three or four cores of a machine with a load of 100 to 440. The first build lacked the later mends for proposals and successors.
+
+| seed | chunks short after the last death | verdict |
+|---|---|---|
+| 91002 | 5, and none after 38 s | passed |
+| 91003 | 468, 280 after 180 s, and 162 after 261 s | **failed**; nothing was lost |
+
+A run at seed 91001 was stopped before its first fault, as other tests starved it.
+
+**The second is a bad draw that the links can carry only if they carry little else.** It needed over 550 copies. Of those, 419 could come from only five nodes, which is 84 each, or 138 s of a whole link of 10 KB/s.
+So copies would need 77% of those links for all three minutes. The best that a full link has given to chunks is two thirds, [at 30 KB/s](joiners.md#the-third-attempt).
+
+In the simulator, the busiest elder still sends 15 KB/s under a limit of 10, as it did before.
