@@ -40,7 +40,9 @@ Growing to 100 nodes on that core, 24 at a time, took 126, 114 and 163 s before,
   `forty_three_elders_replace_their_dead_on_uplinks_of_10_kb` then took over 180 s at six seeds of six, against 119 to 125 s before. It takes 124 s with the exception.
 - **A founder ranked a whole crowd last.** That was an old fault, which the new timing drew for `s38_no_section_loses_its_quorum_with_a_zone`. It showed at 2 of 16 seeds before, and at 4 of the same 16 after.
   The founder's uplink was full of states for 259 newcomers, so its successors answered probes from seven entries back, and could not say "ready". Each entry that ranked some last put the next further behind. In the end the ranks overrode the zones' caps.
-  Now only one tick in four counts against an adult that answers from several entries back (`elder/inactivity.rs`). A liar that claims to be behind so holds a handover up for 16 s, where it could for 4.
+  Now only one tick in four counts against an adult that answers from several entries back (`elder/inactivity.rs`). That also goes for a sitting elder that does not vote.
+- **That patience gave a liar a veto,** as an independent test found. An answer counts for 2 s, so a successor that claimed to be behind, and answered only between the ticks that counted, was neither ranked last nor given up on, nor removed.
+  In the simulator, 2 of 8 such rhythms kept a leaving elder in its seat for all of 300 s. The patience now ends after 24 ticks, and the slowest rhythm takes 31.5 s. A liar that always answers took 24.5 s, against 8 s without the claim.
 
 Three of the transport's tests and the lab's flood sent one note many times. They now number their notes, so that each is still sent.
 

@@ -26,6 +26,8 @@ const ALLOW_AFTER: u32 = 20;
 /// One that is still catching up cannot sign, so only one tick in so many counts against it. Each entry that ranked such
 /// adults last would put the next ones further behind. Not none, as anyone can claim to be behind.
 const WHILE_BEHIND: u32 = 4;
+/// That lasts for so many ticks. Otherwise one that answers only between those that count would have a veto.
+const CATCH_UP_FOR: u32 = 24;
 
 #[derive(Debug, Default)]
 pub struct Inactivity {
@@ -57,10 +59,9 @@ impl Inactivity {
             *awaited = awaited.saturating_add(1);
             liveness.check(cx, address);
             liveness.hasten(cx, address, pending_changes.awaits_split());
-            let counts = |key| {
-                liveness.answers(cx.now, &key)
-                    && (!liveness.is_behind(&key) || awaited.is_multiple_of(WHILE_BEHIND))
-            };
+            let may_lag = *awaited <= CATCH_UP_FOR && !awaited.is_multiple_of(WHILE_BEHIND);
+            let counts =
+                |key| liveness.answers(cx.now, &key) && !(may_lag && liveness.is_behind(&key));
             if cx.section.key_of(&address).is_some_and(counts) {
                 let ticks = self.ticks.entry(address).or_default();
                 *ticks = ticks.saturating_add(1);

@@ -9,7 +9,7 @@ use sectionstore_protocol::history::{
     Batch, Change, Draft, Generation, Intent, Join, MemberRequest, Observation, Report, Section,
 };
 use sectionstore_protocol::node::Standing;
-use sectionstore_protocol::wire::{Note, NoteBody};
+use sectionstore_protocol::wire::{Note, NoteBody, Reply, Request};
 use sectionstore_protocol::{Network, Prefix, PublicKey, Time, Zone};
 use sectionstore_sim::liar::{Liar, Lies, NeverReady, Silent};
 use sectionstore_sim::{Direction, Fate, HostId, Kind, World, millis, secs};
@@ -114,6 +114,45 @@ fn s05_an_elder_to_be_that_stays_silent_is_passed_over() {
     assert!(root(&world).ranked_last.contains_key(&world.address(candidate)));
     assert!(world.is_adult(candidate) && !world.is_elder(candidate) && elders(&world).len() == 7);
     assert_works(&mut world);
+}
+
+/// Never says "ready", and answers probes as if it had no entry yet.
+#[derive(Debug)]
+struct Laggard;
+
+impl Liar for Laggard {
+    fn note(&mut self, cx: &mut Lies, to: PublicKey, note: Note) -> Option<Note> {
+        NeverReady.note(cx, to, note)
+    }
+
+    fn reply(&mut self, _: &mut Lies, request: &Request, mut reply: Reply) -> Option<Reply> {
+        if *request == Request::Ping {
+            reply.tip.generation = 0;
+        }
+        Some(reply)
+    }
+}
+
+/// It answers for one second in four, which is too often to be removed, and tries each such rhythm.
+#[test]
+fn s05_a_successor_that_claims_to_be_behind_has_no_veto_whenever_it_answers() {
+    for rhythm in 0..8 {
+        let mut world = one_section(5, 7, 16);
+        let (leaver, liar) = (elders(&world)[0], add_ranked(&mut world, Prefix::ROOT, true));
+        world.corrupt(liar, Laggard);
+        world.step_until("it is promoted", secs(10), |w| w.is_adult(liar));
+        let start = world.now();
+        world.leave(leaver);
+        let mut half_second = rhythm;
+        while world.is_elder(leaver) {
+            assert!(world.now() - start < secs(50), "rhythm {rhythm} holds the handover up");
+            let mute = world.drop_messages(move |e| e.from == liar && half_second % 8 >= 2);
+            world.run_for(millis(500));
+            world.unfilter(mute);
+            half_second += 1;
+        }
+        assert!(world.is_adult(liar), "it was removed, so its claim was not tried");
+    }
 }
 
 /// Half of the elders then find it unreachable and the others unready, and neither are a quorum.
