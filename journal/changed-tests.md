@@ -937,8 +937,8 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 
 | test | change, and why it is as strict or no longer applies | checked by an independent reading |
 |---|---|---|
-| `a_newcomer_with_the_least_radius_is_promoted_after_a_merge` | Its newcomer had room for 20 of its 60 chunks, and was promoted only by [a fault](bugs/tiny-newcomer-is-promoted.md). It now has room for 66. A new assertion shows that it still first asks for a radius that the merged section cannot grant. | Not yet. |
-| `notes_to_a_dead_peer_are_bounded_and_hold_up_no_others`, `the_notes_that_a_stranger_draws_do_not_use_up_the_ration_for_a_members_probes`, `a_members_votes_do_not_pass_a_download_limit` | Each sent one note many times, and the transport now leaves repeats out. The notes now differ in their tips, so as many are sent as before. No limit or assertion has changed. | Not yet. |
+| `a_newcomer_with_the_least_radius_is_promoted_after_a_merge` | Its newcomer had room for 20 of its 60 chunks, and was promoted only by [a fault](bugs/tiny-newcomer-is-promoted.md). It now has room for 66. A new assertion shows that it still first asks for a radius that the merged section cannot grant. | As strict. With the fix that it guards taken out of `resize.rs`, it fails: an hour later the newcomer still asks for too small a radius. |
+| `notes_to_a_dead_peer_are_bounded_and_hold_up_no_others`, `the_notes_that_a_stranger_draws_do_not_use_up_the_ration_for_a_members_probes`, `a_members_votes_do_not_pass_a_download_limit` | Each sent one note many times, and the transport now leaves repeats out. The notes now differ in their tips, so as many are sent as before. No limit or assertion has changed. | As strict, by reading. As many notes are sent, of the same kinds and sizes. The lab's flood was changed likewise, and still sends each note. |
 | `default_storm` | Its 50 nodes seated 31 elders. It now has 70, and fails unless 43 are seated before the storm. The faults, their times and the load are the same. | Stricter. The faults' flags and the seed are the same, and the seats are asserted. By reading only. |
 | `a_laptop_that_slept_for_a_day_…` | It could take the status from before the sleep for that of the return, as the log is written first. It now waits for a status in which the node is a member after its removal. No limit or assertion has changed. | As strict, by reading: one wait is added, and the demands are the same. |
 | The simulator's judge of deletions, as 0.5.0 changed it | No change. It takes another section's stamp for a proof of a chunk that is taken down. | Sound. A stamp counts only if the prover's disk really had a sound copy, the asker is outside that section, and its own lists name the chunk. So five true copies are still demanded, and a liar's stamp without the bytes is still caught. |
