@@ -154,7 +154,8 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [many-chunks.md](many-chunks.md) | A node's memory and start with 300,000 and 2 million chunks. |
 | [abroad.md](abroad.md) | Who is abroad, what a blackout showed, and how 250 TB is measured. |
 | [seats.md](seats.md) | Up to 43 elders, set by the root's notice. |
-| [collector.md](collector.md) | Votes and reports go through a collector, and what keeps it from doing harm. |
+| [collector.md](collector.md) | Reports go through a collector, and why votes do not. |
+| [checks/0.6.0-collector.md](checks/0.6.0-collector.md) | An independent test of the collector, with old disks, liars and an upgrade. |
 | [gossip.md](gossip.md) | Others' votes go to three elders in turn. |
 | [slow-is-not-dead.md](slow-is-not-dead.md) | Waits and repeats follow the measured lag. |
 | [checkpoint-fallbacks.md](checkpoint-fallbacks.md) | One section holds up no checkpoint. |
@@ -296,6 +297,7 @@ Numbers beyond L18, W18, S20, H13, P17 and J5 were found since. Numbers with K o
 | P14 | [A start without the disk made a second node](bugs/start-without-the-disk.md) | fixed |
 | P15 | [Four lying neighbours shrank a newcomer that had room](bugs/invented-load.md) | fixed |
 | P16 | [An elder that voted twice escaped if the witness was heard late](bugs/late-witness.md) | partly fixed |
+| P45 | [Lying proposers can have an honest elder ranked last](bugs/proposers-frame-an-elder.md) | open |
 | P17 | [A node forgot its files if their folder was away for a moment](bugs/folder-away-for-a-moment.md) | fixed |
 | P17 | [Healthy nodes are removed on starved machines, and members pass an owner's limit](bugs/starved-machines-and-owners-limits.md) | partly fixed |
 | P25 | [`get` named only the first path that it had left out](bugs/get-names-one-path.md) | fixed |

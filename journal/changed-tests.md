@@ -982,6 +982,7 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `ticket-lacks-new-contacts-after-require-protocol.py` | Deleted, as no fix is possible. `a_ticket_that_lacks_the_new_notice_is_not_said_to_spread_it` holds that the command says so. | laxer, and mended: `the_ticket_gets_new_contacts_although_an_offline_notice_was_carried_away` is expected to fail |
 | `a_signed_refounding_that_was_never_delivered_is_void_once_the_root_signs_anything_else` (expected failure) | It gave a section a whole entry, consents included, which must be obeyed however late. A file no longer has those. `a_signed_order_that_was_never_delivered_gets_no_consent_once_its_section_has_gone_on` tests that with the nodes' own answers. The simulator's helper for re-foundings now also summons each node. | as strict for a dropped file. The limit of an entry that is already complete now has no test |
 | `no_command_brings_back_the_settings_of_a_backup_that_has_outnumbered_the_network`, `a_purge_deletes_nothing_that_the_network_still_serves` | In the first, the backup signs `home` and not `relays`, which can no longer outnumber a setting. The second gives `--take-down all`. Both check what they did. | as strict |
-| `brief_silences_towards_one_elder_after_another_do_not_add_up`, `the_reports_of_elders_that_restart_and_so_take_nothing_back_do_not_add_up` | The liar kept the reports that were sent to it, and a young report now goes only to a collector. So it got none, and the test stopped before its attack. It now gets every report, whoever that is sent to. Times, seeds and assertions are the same. | Not yet. |
-| `repair_is_in_time_on_slow_uplinks_that_would_carry_it_in_two_minutes` | It was an expected failure, and passes with the collector. Its guard against more than two late seeds has gone, as it now allows none. | Not yet. |
-| `a_network_splits_at_64_merges_and_shrinks_to_five_nodes_with_its_chunks` | Its client had to find five living nodes among the 130 that it knew with one lookup, which asks 40 by chance. That [fails one time in six](collector.md#tests) on any build (calculated). A new client now reads every chunk at the first try, and the old one may take five tries for its first read. **That is laxer for the old client.** | Not yet. |
+| `brief_silences_towards_one_elder_after_another_do_not_add_up`, `the_reports_of_elders_that_restart_and_so_take_nothing_back_do_not_add_up` | The liar kept the reports that were sent to it, and a young report now goes only to a collector. So it got none, and the test stopped before its attack. It now gets every report, whoever that is sent to. Times, seeds and assertions are the same. | stricter: the liar gets at least what it got |
+| `repair_is_in_time_on_slow_uplinks_that_would_carry_it_in_two_minutes` | It was an expected failure, and passes with the collector. Its guard against more than two late seeds has gone, as it now allows none. | stricter, and no luck: none of 46 runs at seeds 0 to 47 is late, though the slowest takes 174 s of 180. The bug stays open, as real processes are still late |
+| `a_network_splits_at_64_merges_and_shrinks_to_five_nodes_with_its_chunks` | Its client had to find five living nodes among the 130 that it knew with one lookup, which asks 40 by chance. That [fails one time in six](collector.md#tests) on any build (calculated). A new client now reads every chunk at the first try, and the old one may take five tries for its first read. **That is laxer for the old client.** | laxer, and undone: the test is as it was, and the lookup is mended |
+| The scenarios, plants and model for collected votes | They went with [that code](collector.md#why-votes-go-to-all-again). The half of `collectors_cannot_make_an_elder_look_silent` that withholds proposals is now an expected failure, as [0.5.0's rules fail it too](bugs/proposers-frame-an-elder.md). None was in a release. | changed by the independent test, and not judged by another |

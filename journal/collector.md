@@ -1,14 +1,32 @@
-# Votes go through a collector
+# Reports go through a collector, and votes do not
 
-From protocol 6, in a section of over seven seats, an elder sends its report, its "ready" and its votes for the first proposal to the slot's first proposer and to its four
-neighbours. The proposer returns each quorum. After a wait the elder also tells the next proposer, and after another, everyone. Stored entries and all that is signed are unchanged.
+From protocol 6, in a section of over seven seats, an elder sends its report and its "ready" to the slot's first proposer and to its four neighbours. After a wait it also tells the next proposer,
+and after another, everyone. Stored entries and all that is signed are unchanged.
+
+Votes were collected too at first, and **that was taken out,** although it brought most of the gain. [The patch](patches/collected-votes.patch) has its code.
+
+## Why votes go to all again
+
+An elder that comes back with an old disk asks the others for its own votes. In 0.5.0, any elder that its vote had reached could show it. The promises count a restored elder among the f, so none of them rested on that.
+But the rule that a node catches up before it votes did, and an independent test found runs that were safe in 0.5.0 and no longer were. No message is lost in them:
+
+- **An honest elder is banned.** A lying collector shows its proposal to one elder, whose four neighbours lie or are silent. The elder votes, and is restored within two seconds. Nobody shows it that vote, so it casts another.
+  That takes five faulty elders, where 6 of 19 or 14 of 43 are allowed. `a_collector_and_the_neighbours_cannot_hide_a_vote_from_an_elder_that_has_forgotten_it` fails with the patch.
+- **A slot forks,** if more than f lie or are restored, and those who hold the lock are restored or silent. In 0.5.0 any one sound elder prevented that. [The model](../testing/spec/README.md#collector-srccollectorrs) finds it among four.
+
+Abstaining if a peer holds an unknown proposal closes neither, as the model shows: a lying collector need show its proposal to no sound elder. No rule can find a vote that only faulty elders have.
+A starting elder could instead stay out of round 0 altogether. That was not built: it keeps no lock, and a section whose elders all restart would need a new way into round 1.
+
+Collected votes had a second price. A missing vote no longer proved anything, so an elder whose votes never came in time kept its seat. It loses it again.
 
 ## The problem
 
 With 43 elders, [one join or death](baseline-0.5.0.md) cost 14 to 16 MB and 1,300 handshakes. Connections and packets caused that, and not signatures.
 Nine dials in ten for a death carried reports, so collecting only the votes would have saved no handshake.
 
-## Figures
+## Figures with collected votes
+
+**These are of the patch, and not of the product.** Its own are in [the independent test](checks/0.6.0-collector.md).
 
 `lab events`, with 100 nodes on four cores, and with [fewer repeats](repeats.md). Builds kept the machine's load at 100 to 400. Commas separate runs. The first overrated idling, which the lab takes off, so its figures are too low, and one is below zero.
 0.5.0 was measured on an idle machine and not in turn with this, so its processor seconds do not compare well. **This is not yet three runs in turn.**
@@ -29,12 +47,13 @@ probes, mostly of the dead, 434 times. For ten joins, the applicants dialled 370
 
 ## What a collector could do, and the rule against each
 
+The first two parts are about the patch. So are the first three of the smaller decisions.
 Tendermint's promise does not rest on who carries a vote. But four other rules had counted on everyone seeing everything.
 
 ### Hide a vote that its voter then forgets
 
 A starting elder asks the others for its own votes. If only the collector has one, the elder may contradict it and be banned, or lose a lock.
-[The model](../testing/spec/README.md#collector-srccollectorrs) tried these:
+The first model tried these:
 
 | rule | result |
 |---|---|
@@ -50,7 +69,7 @@ And a proposer cannot be given its own proposal again, so its prevote goes to al
 
 **What is weaker than before.** A vote escapes if the collector lies, all four neighbours lie, are silent or are restored too, and the elder stops in the two seconds before it tells all.
 All-to-all votes would have been found at any other elder. The same holds with an honest collector that is silent, if the restored elder ignores the proposal or only echoes.
-Such an elder counts among the f, so no promise changes. The model shows the first case.
+I took that for acceptable, as such an elder counts among the f.
 
 ### Make an elder look silent
 
@@ -66,7 +85,8 @@ Asking costs up to 42 handshakes for each late elder, and was 167 of an adult's 
 ### Keep reports, and add them up
 
 The elders [end a slot](bugs/stale-reports.md) once an accusation has lapsed, but more than f must know of it. Now the signer, or a neighbour that no longer hears the report, tells all (`Withdrawn`).
-Without that, `a_lying_collector_cannot_add_up_two_cuts` has a healthy member removed. A report escapes only if its signer and all four neighbours stop within seconds.
+Without that, `a_lying_collector_cannot_add_up_two_cuts` has a healthy member removed. A report escapes only if its signer stops within seconds of it, and all four neighbours stop too or lie.
+It then counts as one more liar's until the slot ends, and a removal still needs a quorum's reports.
 
 ### Censor
 
@@ -84,12 +104,12 @@ Reports go to everyone after 4 s, and the collector changes with each entry. A s
 
 ## Tests
 
-`collectors::` has the scenarios, and sweeps now draw a `Withholder` in sections that collect. Four [plants](../testing/plants) each take one rule out: `collected-vote-forgotten`, `collector-without-neighbours`,
-`collector-frames` and `collector-keeps-reports`.
+`collectors::` has the scenarios, and sweeps draw a `Withholder` in sections that collect. The [plant](../testing/plants) `collector-keeps-reports` takes the withdrawals out.
 
-`sim sweep` passed 300 seeds. `sim defaults` fails seed 23 of 40: 64 nodes start together, the run takes the network for calm half a second later, and reads are refused as "starting" for 7 s.
-No vote is sent in that time. It looks like the wait for notices after a start, and was not followed up.
+The new timing drew two older faults of clients, which are mended:
 
-The new timing moved a client's dice in `a_network_splits_at_64_merges_and_shrinks_to_five_nodes_with_its_chunks`, and its read failed. Five of the 130 nodes that it knows are left, and its lookup
-had time for only 40 of its 64 asks. That misses all five about one time in six (calculated). [Using all 64](patches/lost-walks-hurry.patch) would leave one time in thirty, but this draw
-missed them even so, and a starved node would dial more. So lookups are as they were, and [the test has changed](changed-tests.md#for-060).
+- **A lookup gave up with most known nodes unasked.** In `a_network_splits_at_64_merges_and_shrinks_to_five_nodes_with_its_chunks`, five of the 130 nodes that a client knows are left, and its lookup had time for 40.
+  That misses all five one time in six (calculated). [Using all of its 64 asks](patches/lost-walks-hurry.patch) would leave one time in thirty. Now a client that has heard from nobody after 12 s asks twelve more every half second.
+  Nodes do not, as they try again by themselves, and a starved one must not dial more.
+- **A read gave up while its holders were starting.** Nodes that all start together refuse readers for 8 s, and on fast links a read's eight passes took 5.2 s. A seed of `sim defaults` failed so.
+  It needs no collector: seven elders show it at six seeds of six. A read that is told "starting" now makes twelve passes.

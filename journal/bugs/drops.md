@@ -117,7 +117,7 @@ tests of the order of copies failed (`s26_…`). Without it they pass, one of th
 - **Sources of many copies send them at under a third of their limit.** Of 10 KB/s in the last unlucky run, copies had 3.4, lists 1.3 and readers and lookups 0.9. Packets and handshakes took 2.9, and most of the rest
   was turns in which nothing is sent, to pay for those. An elder's copies had 1.1. Left to try: an adult takes one list at a time, as a newcomer does, and a busy source refuses spares at once.
   Expected to fail: `repair_is_in_time_on_slow_uplinks_that_would_carry_it_in_two_minutes`, where two seeds of 16 take 204 and 238 s (196 and 224 in the layouts of protocol 5). It fails for another reason with a third, or at 240 s.
-  Since [the collector](../collector.md) no seed is late, and it is a plain test. `drops` itself has not been run again, so the bug stays open.
+  Since [the collector](../collector.md) none of 46 runs at seeds 0 to 47 is late, and it is a plain test. The slowest takes 174 s. `drops` itself has not passed since, so the bug stays open.
 - **Elders pass their limit while members die:** 23 KB/s on average in that minute, and 34 at most. Messages that never wait are 6.6 of those, and dials to the dead 3.4. Other adults sent 10.3, and 14 at most. Each of 43 elders sent 31, and 49 at most.
   Change 13 did not lower that. One proposal to 19 elders takes such a link five seconds, so it needs fewer or smaller entries. Expected to fail: `an_elder_keeps_to_a_low_limit_while_members_die`.
 - Change 12 begins only once an adult has been removed, and so not without a quorum.

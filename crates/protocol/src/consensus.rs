@@ -15,8 +15,7 @@ pub enum Message {
     /// The sender has started the height in order to decide this draft. A proposer that has no
     /// draft of its own proposes this one.
     Work(Draft),
-    /// The sender wants a height, even an empty one, to see who still votes. If the slot is filled, it
-    /// misses the receiver's vote, and wants a [`Self::Present`].
+    /// The sender wants a height, even an empty one, to see who still votes.
     Heartbeat(Slot),
     /// A round's proposal. Any elder may pass it on.
     Proposal(Proposal),
@@ -26,8 +25,6 @@ pub enum Message {
     Restored(Slot),
     /// One of the others in fewer bytes, in a section that [`collects`].
     Short(Short),
-    /// The sender has the entry of this slot, and was fit to vote on it. From protocol 6.
-    Present(Slot),
 }
 
 impl Message {
@@ -35,7 +32,7 @@ impl Message {
     pub fn slot(&self) -> Option<Slot> {
         match self {
             Self::Work(draft) | Self::Proposal(Proposal { draft, .. }) => Some(draft.header.slot()),
-            Self::Heartbeat(slot) | Self::Restored(slot) | Self::Present(slot) => Some(*slot),
+            Self::Heartbeat(slot) | Self::Restored(slot) => Some(*slot),
             Self::Votes(votes) => Some(votes.first()?.vote.slot),
             Self::Short(short) => short.slot(),
         }

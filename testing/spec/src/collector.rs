@@ -1,26 +1,19 @@
-//! Votes that only a collector has seen, and elders whose disks forget them, as in the protocol's
-//! `voter/collector.rs` and `voter/vote_recovery.rs`.
+//! Why votes go to all, and not through a collector: elders' disks can forget them (`voter/vote_recovery.rs`).
 //!
-//! Elder 0 proposes and collects in round 0, and may stop at any moment. A vote for a value goes to it and to the
-//! voter's one neighbour, and its own prevote and any other vote to all. Then some elders are restored from before the slot. Each asks the
-//! others, of whom some lie, some are silent and some are restored too, and the round goes on.
+//! Elder 0 proposes in round 0, and may stop at any moment. Then some elders are restored from before the slot. Each
+//! asks the others, of whom some lie, some are silent and some are restored too, and the round goes on. No vote is lost
+//! on its way, and at least one elder answers truly.
 
 use stateright::{Model, Property};
 
 /// Tendermint's own promise.
 pub const TOLERATES: &str = "up to f elders that lie or are restored fork nothing";
-/// As when all tell all, more than f are harmless while the lock has a witness.
-pub const LOCKS: &str = "no fork rests on a lost lock that an elder which answers truly has too";
+/// More than f are harmless while their votes have a witness.
+pub const LOCKS: &str = "nor do more, while one elder answers truly";
 /// Or it would be banned.
-pub const NEIGHBOUR: &str = "a restored elder contradicts no vote if its neighbour answers truly";
-/// A true collector's proposal and polka reach all, as the votes would have.
-pub const CAUSES: &str =
-    "nor if the collector is honest, and any elder that it has told as much answers truly";
+pub const CONSISTENT: &str = "a restored elder contradicts no vote";
 /// Its section may need it.
 pub const VOTES: &str = "an elder that has forgotten nothing does not abstain";
-/// What all-to-all votes would have prevented.
-pub const LIMIT: &str =
-    "a lying collector and a failed neighbour make a restored elder contradict itself";
 
 /// What a vote is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -53,8 +46,6 @@ struct Elder {
     /// Whether it has yet to ask the others, or abstains.
     is_asking: bool,
     abstains: bool,
-    /// Whether an elder that answered it had been sent the same proposal and polka.
-    had_peer: bool,
 }
 
 impl Elder {
@@ -121,15 +112,11 @@ pub enum Step {
     Start(usize, Choice),
 }
 
-/// A rule to get wrong.
+/// A way to collect votes. In both, a vote for a value goes only to elder 0 and to the voter's one neighbour.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flaw {
-    /// Votes go to the collector alone.
-    NoNeighbours,
-    /// A starting elder is shown only its own votes.
-    NoCauses,
-    /// It is shown the proposal, but not the polka.
-    NoPolka,
+    /// A starting elder is shown the proposal and its polka, and takes those first.
+    Replays,
     /// It abstains if it is shown a proposal.
     Abstains,
 }
@@ -146,13 +133,11 @@ impl Rules {
         };
         let polka = shown(PRECOMMIT);
         let proposal = polka.or(shown(PREVOTE));
-        let is_shown = |(cause, vote)| vote == cause || matches!(vote, None | Some(Choice::Nil));
-        elder.had_peer = round.sound().next().is_some()
-            && [proposal, polka].into_iter().zip(elder.forgotten).all(is_shown);
 
-        let has_witness = index == 0
+        let has_witness = self.1.is_none()
+            || index == 0
             || round.elders[0].role == Role::Sound
-            || round.neighbour(index).role == Role::Sound && self.1 != Some(Flaw::NoNeighbours);
+            || round.neighbour(index).role == Role::Sound;
         let is_held = |vote| has_witness || vote == Choice::Nil && round.sound().next().is_some();
         // A polka shows its prevotes, but the collector leaves the elder's out if it can.
         let is_in_polka = polka.is_some_and(|value| {
@@ -162,8 +147,8 @@ impl Rules {
         elder.abstains = elder.forgotten.into_iter().flatten().any(is_held)
             || is_in_polka
             || self.1 == Some(Flaw::Abstains) && proposal.is_some();
-        if !elder.abstains && self.1 != Some(Flaw::NoCauses) {
-            elder.journal = [proposal, polka.filter(|_| self.1 != Some(Flaw::NoPolka))];
+        if !elder.abstains && self.1 == Some(Flaw::Replays) {
+            elder.journal = [proposal, polka];
         }
         elder
     }
@@ -176,8 +161,8 @@ impl Model for Rules {
     fn init_states(&self) -> Vec<Round> {
         let roles = [Role::Sound, Role::Silent, Role::Restored, Role::Liar];
         let elder = |role| {
-            let (journal, forgotten, is_asking, abstains, had_peer) = Default::default();
-            Elder { role, journal, forgotten, is_asking, abstains, had_peer }
+            let (journal, forgotten, is_asking, abstains) = Default::default();
+            Elder { role, journal, forgotten, is_asking, abstains }
         };
         let cast =
             |draw: usize| (0..self.0).map(move |index| elder(roles[draw >> (2 * index) & 3]));
@@ -238,36 +223,22 @@ impl Model for Rules {
                 let faulty = round.elders.iter().filter(is_faulty).count();
                 round.fork().is_none() || faulty > (rules.0 - 1) / 3
             }),
-            Property::<Self>::always(LOCKS, |_, round| {
-                let has_lost_lock = |it: &Elder| {
-                    it.had_peer && it.may_vote() && it.journal[PRECOMMIT] != it.forgotten[PRECOMMIT]
-                };
-                round.fork().is_none_or(|value| {
-                    let mut forgetful =
-                        round.elders.iter().filter(|it| it.forgotten[PRECOMMIT] == Some(value));
-                    !forgetful.any(has_lost_lock)
-                })
-            }),
-            Property::<Self>::always(NEIGHBOUR, |_, round| {
-                let mut elders = round.elders.iter().enumerate();
-                elders.all(|(at, it)| !it.contradicts() || round.neighbour(at).role != Role::Sound)
-            }),
-            Property::<Self>::always(CAUSES, |_, round| {
-                round.elders[0].role == Role::Liar
-                    || round.elders.iter().all(|it| !(it.had_peer && it.contradicts()))
-            }),
             Property::<Self>::always(VOTES, |_, round| {
                 round.elders.iter().all(|it| !it.abstains || it.forgotten != [None; 2])
             }),
-            Property::<Self>::sometimes(LIMIT, |_, round| {
-                round.elders[0].role == Role::Liar
-                    && round.sound().next().is_some()
-                    && round.elders.iter().any(Elder::contradicts)
+            Property::<Self>::always(LOCKS, |_, round| round.fork().is_none()),
+            Property::<Self>::always(CONSISTENT, |_, round| {
+                !round.elders.iter().any(Elder::contradicts)
             }),
-            Property::<Self>::sometimes("a forgotten precommit is cast again", |_, round| {
-                let lock = Some(Choice::A);
-                round.elders.iter().any(|it| [it.journal, it.forgotten] == [[lock; 2]; 2])
-            }),
+            Property::<Self>::sometimes(
+                "an elder abstains for a forgotten precommit",
+                |_, round| {
+                    round
+                        .elders
+                        .iter()
+                        .any(|it| it.abstains && it.forgotten == [Some(Choice::A); 2])
+                },
+            ),
         ]
     }
 }
@@ -278,16 +249,16 @@ mod tests {
     use crate::check::{counterexample, exhaustively};
 
     #[test]
-    fn neighbours_and_causes_keep_a_restored_elder_to_the_votes_that_a_collector_holds() {
+    fn votes_that_go_to_all_keep_a_restored_elder_from_contradicting_itself() {
         exhaustively(Rules(4, None));
     }
 
     #[test]
-    fn each_rule_is_needed() {
-        counterexample(Rules(4, Some(Flaw::NoNeighbours)), NEIGHBOUR);
-        counterexample(Rules(4, Some(Flaw::NoCauses)), CAUSES);
-        counterexample(Rules(4, Some(Flaw::NoCauses)), LOCKS);
-        counterexample(Rules(4, Some(Flaw::NoPolka)), LOCKS);
+    fn no_rule_makes_up_for_collecting_votes() {
+        for flaw in [Flaw::Replays, Flaw::Abstains] {
+            counterexample(Rules(4, Some(flaw)), CONSISTENT);
+            counterexample(Rules(4, Some(flaw)), LOCKS);
+        }
         counterexample(Rules(4, Some(Flaw::Abstains)), VOTES);
     }
 }

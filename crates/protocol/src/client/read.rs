@@ -34,6 +34,8 @@ const MAX_TIME: Duration = Duration::from_secs(30);
 /// With their pauses these take five seconds, which outlasts a handover or a node's restart. A read
 /// goes on beyond them only while some node has yet to answer.
 const PASSES: u32 = 8;
+/// Nodes that start together may refuse readers for eight seconds, while they seek the latest notices.
+const PASSES_WHILE_STARTING: u32 = 12;
 /// A busy node may well have the chunk. Asking the whole section at once would feed the overload.
 const PASSES_WHILE_BUSY: u32 = 3;
 /// A spare gets its copy later than the holders, so it is asked only if they are this much slower.
@@ -81,6 +83,8 @@ struct ReadPass {
     is_stale: bool,
     /// Whether one has been too busy to say if it has the chunk.
     was_busy: bool,
+    /// Whether one has said that it is starting.
+    was_starting: bool,
     refresh: Refresh,
 }
 
@@ -161,9 +165,10 @@ impl Read {
         };
         let exhausted = ask_another && self.waiting != Timer::NextPass && !self.ask(cx);
         let is_settled = exhausted && !self.has_failed(cx) && !self.pass.was_busy;
+        let passes = if self.pass.was_starting { PASSES_WHILE_STARTING } else { PASSES };
         let spent = exhausted
             && self.end_pass(cx)
-            && (is_settled || self.passes >= PASSES && cx.op.calls.is_empty());
+            && (is_settled || self.passes >= passes && cx.op.calls.is_empty());
         spent.then_some(Err(ReadError::Unavailable))
     }
 
@@ -221,6 +226,7 @@ impl Read {
             Ok(Reply { response: Response::Refused(refusal), .. }) => {
                 speeds.refused(now, sent.to);
                 self.pass.was_busy |= refusal == Refusal::Busy;
+                self.pass.was_starting |= refusal == Refusal::Starting;
                 has_failed = refusal != Refusal::Busy || self.passes >= PASSES_WHILE_BUSY;
             }
             Ok(Reply { response: Response::Absent, .. }) => {

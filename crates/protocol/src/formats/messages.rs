@@ -223,7 +223,6 @@ pub fn collectors_notes(Parts { vote, proposal, .. }: &Parts) -> Vec<Note> {
     let long = [Votes(vec![*vote; 2]), Work(proposal.draft.clone()), Proposal(proposal.clone())];
     let short = long.map(|it| it.shortened(&proposal.draft.header.authority).unwrap());
     let withdrawn = NoteBody::Withdrawn([Observation::Unreachable(ADDRESS)].into());
-    let present = NoteBody::Consensus(consensus::Message::Present(vote.vote.slot));
-    let bodies = [withdrawn, present].into_iter().chain(short.map(NoteBody::Consensus));
+    let bodies = [withdrawn].into_iter().chain(short.map(NoteBody::Consensus));
     bodies.map(|body| Note { tip: tip(), body }).collect()
 }

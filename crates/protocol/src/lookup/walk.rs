@@ -29,6 +29,9 @@ const LAST_PART: (Duration, Duration) = (Duration::from_secs(8), Duration::from_
 const ASKS_PER_PATH: usize = 12;
 /// Enough for four wasted paths and a good one.
 const MAX_ASKS: usize = 64;
+/// If nobody has answered by the last part, so many more starting points are tried at each hedge's pace. That gets
+/// through the members of two sections in time.
+const WIDER_BY: usize = 12;
 
 /// A node that is being asked.
 #[derive(Clone, Debug)]
@@ -60,6 +63,7 @@ pub struct Walk {
     latest_path: usize,
     asked_at: Time,
     hedge_at: Time,
+    widen_at: Option<Time>,
     deadline: Time,
 }
 
@@ -75,6 +79,7 @@ impl Walk {
             latest_path: 0,
             asked_at: now,
             hedge_at: now + HEDGE_AFTER,
+            widen_at: Some(now + (MAX_TIME - LAST_PART.0)),
             deadline: now + MAX_TIME,
         }
     }
@@ -156,6 +161,17 @@ impl Walk {
         onward.into_iter().chain(self.elsewhere(now)).collect()
     }
 
+    /// Whom to ask beyond the walk's limits, while it `is_lost`. Nearly all of its starting points may have gone.
+    pub fn widen(&mut self, now: Time, is_lost: bool) -> Vec<Hop> {
+        if self.widen_at.take_if(|at| *at <= now).is_none() || !is_lost {
+            return Vec::new();
+        }
+        self.widen_at = Some(now + HEDGE_AFTER);
+        let more = WIDER_BY.min(self.starts.len());
+        self.asks_left += more;
+        (0..more).map_while(|_| self.elsewhere(now)).collect()
+    }
+
     /// Counts a further question to `hop`, and says whether it may be put.
     pub fn repeat(&mut self, hop: &Hop) -> bool {
         let path = &mut self.paths[hop.path];
@@ -169,9 +185,9 @@ impl Walk {
         (self.asked_at, self.hedge_at, self.deadline) = (now, now + HEDGE_AFTER, now + MAX_TIME);
     }
 
-    /// When to call [`Self::hedge`], unless the walk [`Self::is_over`] by then.
+    /// When to call [`Self::hedge`] and [`Self::widen`], unless the walk [`Self::is_over`] by then.
     pub fn due(&self) -> Time {
-        self.hedge_at.min(self.deadline)
+        self.widen_at.into_iter().fold(self.hedge_at.min(self.deadline), Time::min)
     }
 
     pub fn is_over(&self, now: Time) -> bool {

@@ -279,9 +279,8 @@ pub enum Response {
     Contacts(Vec<Contact>),
     /// The request will be considered. Only the history says whether it was granted.
     Noted,
-    /// What the elder holds of the caller's votes for the entry after the reply's tip, and the
-    /// proposal and polka on which the caller may have given votes to a collector.
-    /// An honest one has seven messages at most, and then a [`consensus::Message::Restored`] if its journal is a copy.
+    /// What the elder holds of the caller's votes for the entry after the reply's tip.
+    /// An honest one has five messages at most, and then a [`consensus::Message::Restored`] if its journal is a copy.
     OwnVotes(
         #[serde(deserialize_with = "crate::codec::at_most::<32, _, _>")] Vec<consensus::Message>,
     ),

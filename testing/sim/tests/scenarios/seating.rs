@@ -7,7 +7,7 @@ use sectionstore_protocol::network::Seating;
 use sectionstore_protocol::release::{FIRST_PROTOCOL, PROTOCOL};
 use sectionstore_protocol::wire::{Forwarded, Request, Response};
 use sectionstore_sim::liar::Equivocator;
-use sectionstore_sim::{Batch, Detail, Direction, Scale, Setup, World, chaos, millis, secs};
+use sectionstore_sim::{Batch, Detail, Direction, Kind, Scale, Setup, World, chaos, millis, secs};
 
 use crate::words::*;
 
@@ -72,12 +72,20 @@ fn a_network_splits_at_64_merges_and_shrinks_to_five_nodes_with_its_chunks() {
     let apart = (19..=40).rev().step_by(3).map(|seats| vec![seats, 43]);
     let merged = (4..=43).rev().step_by(3).map(|seats| vec![seats]);
     assert_eq!(seen, Vec::from_iter(apart.chain(merged)));
-    let newcomer = world.add_client();
-    read_all(&mut world, newcomer, &chunks);
-    // Five of the 130 nodes that the first client knows are left. A lookup draws 40, and misses them one time in six.
-    assert!((0..5).any(|_| world.read(client, chunks[0]).is_ok()));
     read_all(&mut world, client, &chunks);
     assert_works(&mut world);
+}
+
+/// Any of them may be the last one that is left.
+#[test]
+fn a_client_asks_every_node_that_it_knows_the_way_before_it_gives_up() {
+    let mut world = one_section(1, 7, 100);
+    let client = world.add_client();
+    let chunk = world.save(client, 1)[0];
+    let asked = world.record(move |e| e.from == client && e.kind == Kind::Map);
+    world.drop_messages(move |e| e.to == client);
+    assert!(world.read(client, chunk).is_err());
+    assert_eq!(BTreeSet::from_iter(asked.take().iter().map(|e| e.to)).len(), 100);
 }
 
 #[test]

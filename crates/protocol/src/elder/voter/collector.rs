@@ -1,18 +1,12 @@
-//! Who is told what while all goes well, so that an entry costs few connections.
+//! Who gets an elder's report and its "ready" while all goes well.
 //!
-//! If every elder told every other, 43 elders would dial 900 times for one entry. So an elder sends its report, its
-//! "ready" and its votes for the first proposal to the slot's first proposer, the *collector*. That one puts the reports
-//! into its proposal, and sends each quorum of votes to all. If nothing comes of it, the elder also tells the next
-//! proposer, and then everyone. All other votes go to everyone at once.
+//! Those are repeated every second, and only a proposer needs them. So they go to the slot's first proposer, the
+//! *collector*. If nothing comes of that, the elder also tells the next proposer, and then everyone. Its
+//! neighbours, to which its probes keep it connected, get them too, and
+//! [tell of a report](crate::elder::accusations) that it has left behind.
 //!
-//! A collector only passes on what others have signed, so all that it can do is to hold that back. Three rules
-//! make up for what the others no longer see:
-//!
-//! - **Whatever goes to a collector also goes to the sender's [`neighbours`],** to which its probes keep it connected. They
-//!   show it a vote that it has forgotten, and [tell of a report](crate::elder::accusations) that it has left behind.
-//! - **A starting elder is shown the first proposal and its polka,** and takes those before anything else. So it casts
-//!   the very votes that it may have given the collector (`testing/spec/src/collector.rs`).
-//! - **An elder whose vote the collector has not shown is [asked](super::missed_votes),** before it counts as silent.
+//! **Votes go to all at once.** An elder that comes back with an old disk must find its forgotten votes at any other
+//! elder, and a collector and the neighbours could hide them (`testing/spec/src/collector.rs`, `journal/collector.md`).
 
 use std::collections::BTreeSet;
 
@@ -22,7 +16,7 @@ use crate::PublicKey;
 use crate::history::Section;
 use crate::io::Context;
 
-/// Elders of earlier protocols take a vote that they have not been sent for silence.
+/// Elders of earlier protocols know neither short forms nor withdrawals.
 const COLLECTS_FROM: u32 = 6;
 /// On each side. The failure detector watches as many.
 const NEIGHBOURS: usize = 2;
@@ -36,7 +30,7 @@ pub fn collects(section: &Section) -> bool {
 }
 
 /// The elders on either side of this one, passing over the `absent`.
-pub fn neighbours(cx: &Context, absent: &BTreeSet<PublicKey>) -> BTreeSet<PublicKey> {
+fn neighbours(cx: &Context, absent: &BTreeSet<PublicKey>) -> BTreeSet<PublicKey> {
     let mut others = ring(cx);
     others.retain(|key| !absent.contains(key));
     let before = others.iter().rev().take(NEIGHBOURS);

@@ -9,8 +9,6 @@
 //!   anyone says, so neither liars nor cuts can keep a vote from an elder to which any path of honest links leads.
 //!   Those who receive it do the same, so it usually reaches 43 elders in five ticks.
 //!
-//! The first tick after a vote that has gone to a [collector](super::collector) only sends it to the next one.
-//!
 //! A proposal goes to all at once. On a slow uplink those copies share the link until the transport gives them all
 //! up. So the proposer then sends only as many as its link is taken to carry, and **whoever gets a proposal that late
 //! passes it on** to [`FANOUT`] that lack it.
@@ -19,12 +17,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::ballots::voters;
-use super::collector::{COLLECTORS, audience};
 use super::engine::MAX_TIMEOUT;
 use super::inbox::Inbox;
 use super::log::Log;
 use crate::consensus::{Message, Proposal};
-use crate::history::{Draft, Vote};
+use crate::history::Draft;
 use crate::io::Context;
 use crate::wire::note_timeout;
 use crate::{Hash, PublicKey, Time, codec};
@@ -115,8 +112,6 @@ pub struct Gossip {
     next_tick: Time,
     /// The ticks of all rounds, so that the turn gets round the [`ring`] however short those are.
     turn: usize,
-    /// The ticks for which collectors have been awaited, once one has been sent a vote.
-    waits: Option<usize>,
     /// In this round.
     uplink: Uplink,
     allowed: Uplink,
@@ -133,7 +128,6 @@ impl Gossip {
             ticks,
             next_tick: now + pause + TICK,
             turn,
-            waits: None,
             uplink: uplink.min(allowed),
             allowed,
         }
@@ -143,35 +137,7 @@ impl Gossip {
     pub fn start_round(&mut self, from: Time, uplink: Uplink) {
         (self.uplink, self.opening, self.round_began) = (uplink.min(self.allowed), None, from);
         self.published.clear();
-        self.tell_all();
         self.hurry(from);
-    }
-
-    /// Sends nothing more to collectors alone.
-    pub fn tell_all(&mut self) {
-        self.waits = Some(COLLECTORS);
-    }
-
-    /// Whether that is so.
-    pub fn tells_all(&self) -> bool {
-        self.waits == Some(COLLECTORS)
-    }
-
-    /// Who is to get our new `vote`, unless all are. A collector then has a `pause` and a tick.
-    pub fn audience(
-        &mut self,
-        cx: &Context,
-        absent: &BTreeSet<PublicKey>,
-        vote: Vote,
-        pause: Duration,
-    ) -> Option<BTreeSet<PublicKey>> {
-        let waits = *self.waits.get_or_insert(0);
-        let few = audience(cx, absent, waits).filter(|_| vote.value.is_some());
-        match few {
-            Some(_) => self.next_tick = cx.now + pause + TICK,
-            None => self.tell_all(),
-        }
-        few
     }
 
     /// Goes back to the first pace.
@@ -229,7 +195,6 @@ impl Gossip {
         cx: &mut Context,
         log: &mut Log,
         inbox: &Inbox,
-        absent: &BTreeSet<PublicKey>,
         round: u32,
         lag: Duration,
     ) {
@@ -254,17 +219,13 @@ impl Gossip {
             let to = self.pick(cx, message, fanout, |key| !served.contains(key));
             log.send(cx, message.clone(), |key| to.contains(key));
         }
-        let cast = Vec::from_iter(votes.iter().filter(|signed| signed.voter == own).copied());
-        self.waits = self.waits.map(|waits| COLLECTORS.min(waits + 1));
-        if let Some(few) = self.waits.and_then(|waits| audience(cx, absent, waits)) {
-            return log.send(cx, Message::Votes(cast), |key| few.contains(key));
-        }
         if let Some(work) = inbox.work.clone().map(Message::Work) {
             let may_be_quiet = is_lonely(inbox);
             let to =
                 self.pick(cx, &work, FANOUT, |key| may_be_quiet || !inbox.callers.contains(key));
             log.send(cx, work, |key| to.contains(key));
         }
+        let cast = Vec::from_iter(votes.iter().filter(|signed| signed.voter == own).copied());
         if !votes.is_empty() {
             let few = self.pass_on(cx, log, Message::Votes(votes));
             let bytes = codec::encoded_len(&cast) * cx.section.authority.seats.len();

@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use super::ballots::{Ballots, is_far, voters};
-use super::collector::collects;
 use super::malachite::Proposers;
 use super::rejoin::{Rejoin, witnesses};
 use crate::consensus::{Input, Message, Proposal};
@@ -60,8 +59,6 @@ pub struct Inbox {
     /// The successors that are known to be alive, or have been awaited for long enough.
     pub excused: BTreeSet<Address>,
     proposals: BTreeMap<u32, Vec<Signature>>,
-    /// Another elder's valid proposals of round 0.
-    first_proposals: Vec<Proposal>,
     /// Those that the ballots lack, as a liar's other prevote came first.
     polkas: BTreeMap<u32, Vec<SignedVote>>,
 }
@@ -91,7 +88,6 @@ impl Inbox {
             forgetful,
             rejoin,
             proposals,
-            first_proposals: Vec::new(),
             polkas,
         }
     }
@@ -137,48 +133,10 @@ impl Inbox {
     /// The last round's prevotes for one value that are a quorum.
     pub fn latest_polka(&self, section: &Section) -> Option<Vec<SignedVote>> {
         let rounds = BTreeSet::from_iter(self.ballots.iter().map(|signed| signed.vote.round));
-        rounds.into_iter().rev().find_map(|round| self.polka_of(round, section))
-    }
-
-    /// The prevotes of `round` for one value, if they are a quorum.
-    pub fn polka_of(&self, round: u32, section: &Section) -> Option<Vec<SignedVote>> {
-        let votes = Vec::from_iter(self.ballots.of_round(round).copied());
-        polka(&votes, section.authority.quorum()).or_else(|| self.polkas.get(&round).cloned())
-    }
-
-    /// All that can have made an elder give a vote to a collector: the polka of round 0, and its proposal.
-    pub fn causes(&self, section: &Section) -> Vec<Message> {
-        let polka = self.polka_of(0, section);
-        let backed = polka.as_ref().map(|votes| votes[0].vote.value);
-        let proposal = (self.first_proposals.iter())
-            .find(|it| backed.is_none_or(|value| value == Some(it.draft.header.hash())));
-        let proposal = proposal.cloned().map(Message::Proposal);
-        polka.map(Message::Votes).into_iter().chain(proposal).collect()
-    }
-
-    /// Has the engine see the [causes](Self::causes) first, so that nothing takes it past the votes that follow from them.
-    pub fn put_causes_first(&mut self, section: &Section) {
-        let backed = self.polka_of(0, section).map(|votes| votes[0].vote.value);
-        let is_backed = |value| backed.is_none_or(|backed| backed == value);
-        self.backlog.make_contiguous().sort_by_key(|input| match input {
-            Input::Proposal { proposal, .. } if proposal.round == 0 => {
-                u8::from(!is_backed(Some(proposal.draft.header.hash())))
-            }
-            Input::Vote(SignedVote { vote, .. }) if vote.round == 0 => 2 + vote.kind as u8,
-            Input::Polka(votes) if votes[0].vote.round == 0 => 2,
-            _ => u8::MAX,
-        });
-    }
-
-    /// The votes for a value in round 0 that enough elders have sent us themselves to make a quorum with our own.
-    pub fn collected(&self, section: &Section, own: PublicKey) -> impl Iterator<Item = Vote> {
-        let is_ours =
-            move |vote| self.ballots.of_round(0).any(|it| (it.vote, it.voter) == (vote, own));
-        let quorum = section.authority.quorum();
-        (self.first_hand.iter())
-            .filter(|(vote, _)| vote.round == 0 && vote.value.is_some())
-            .filter(move |(vote, voters)| voters.len() + usize::from(is_ours(**vote)) >= quorum)
-            .map(|(vote, _)| *vote)
+        rounds.into_iter().rev().find_map(|round| {
+            let votes = Vec::from_iter(self.ballots.of_round(round).copied());
+            polka(&votes, section.authority.quorum()).or_else(|| self.polkas.get(&round).cloned())
+        })
     }
 
     /// The precommit that one of `originals` has cast on the latest polka. We may have cast it too, and liars may
@@ -239,7 +197,7 @@ impl Inbox {
                 self.admit_votes(cx, from, votes, current);
                 return recalled;
             }
-            Message::Votes(_) | Message::Short(_) | Message::Present(_) => {}
+            Message::Votes(_) | Message::Short(_) => {}
         }
         Ok(())
     }
@@ -251,7 +209,6 @@ impl Inbox {
                 self.proposals.entry(proposal.round).or_default().push(proposal.signature);
                 if *valid {
                     self.adopt(&proposal.draft);
-                    self.first_proposals.extend((proposal.round == 0).then(|| proposal.clone()));
                 }
             }
             Input::Value(draft) => self.adopt(draft),
@@ -306,12 +263,6 @@ impl Inbox {
             return;
         }
         let is_hasty = self.is_hasty(cx.section, draft);
-        // We may have given a collector our precommit on that polka, and forgotten it.
-        let is_backed = |polka: Vec<SignedVote>| polka[0].vote.value == Some(draft.header.hash());
-        let may_ignore = valid_round.is_none()
-            && !(collects(cx.section)
-                && round == 0
-                && self.polka_of(0, cx.section).is_some_and(is_backed));
         let seen = self.proposals.entry(round).or_default();
         // The signature covers only the header. Whoever passes a proposal on could swap the change,
         // and an elder that has once judged a value invalid can never decide it.
@@ -323,16 +274,15 @@ impl Inbox {
             // Elders hear of a revocation at different times, so it cannot make a draft invalid. This
             // is as if the proposal were lost. The engine votes for one with a valid round only if it
             // has seen a quorum back it there, and then others may be locked on it.
-            if may_ignore && is_unwelcome(cx, draft) {
+            if valid_round.is_none() && is_unwelcome(cx, draft) {
                 self.has_ignored = true;
                 return;
             }
-            if may_ignore && is_hasty {
+            if valid_round.is_none() && is_hasty {
                 return;
             }
             seen.push(signature);
             let valid = self.judge(cx, draft);
-            self.first_proposals.extend((valid && round == 0).then(|| proposal.clone()));
             self.backlog.push_back(Input::Proposal { proposal, valid });
         }
     }

@@ -102,7 +102,10 @@ impl Log {
     fn release(&mut self, cx: &mut Context, held: Held) {
         match held {
             Held::Message { to, message } => {
-                let is_known = !to.is_empty() && collects(cx.section);
+                // An elder that is an entry behind lacks a new term's seats, and must yet be able to show us our votes.
+                let is_needed = cx.section.authority.since == cx.section.generation
+                    && matches!(message, Message::Votes(_));
+                let is_known = !to.is_empty() && collects(cx.section) && !is_needed;
                 let short = is_known.then(|| message.shortened(&cx.section.authority));
                 let message = short.flatten().unwrap_or(message);
                 to.into_iter().for_each(|key| cx.notify(key, NoteBody::Consensus(message.clone())));

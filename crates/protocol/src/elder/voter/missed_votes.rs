@@ -3,15 +3,10 @@
 //! An elder counts as silent once it has missed several heights in a row *and* those span some
 //! time, so that a burst of heights during a short pause proves nothing. An idle section has no
 //! heights to miss, so now and then the elders decide an empty entry: a heartbeat.
-//!
-//! A [collector](super::collector) can leave any vote out, or keep its proposal from anyone. So an elder whose vote is
-//! missing is asked, and is excused if it has the entry and was fit to vote on it. That finds a broken elder as before.
-//! One that lies about it could as well have sent a vote too late to count.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::collector::collects;
 use crate::history::Section;
 use crate::{Address, PublicKey, Time};
 
@@ -19,8 +14,6 @@ use crate::{Address, PublicKey, Time};
 const SILENT_HEIGHTS: u32 = 3;
 /// Longer than a restart or a stall of a busy machine.
 const SILENT_SPAN: Duration = Duration::from_secs(15);
-/// Time for a late vote to come by way of the collector. Asking may cost a handshake.
-const ASK_AFTER: Duration = Duration::from_secs(2);
 /// The gap between heartbeats while an elder is suspected.
 const SUSPECT_GAP: Duration = Duration::from_secs(6);
 /// The gap otherwise, at the start of a term. It doubles with each heartbeat, or more than half of
@@ -52,21 +45,13 @@ pub struct MissedVotes {
     last_height: Time,
     idle_gap: Duration,
     next_look: Time,
-    next_ask: Option<Time>,
 }
 
 impl MissedVotes {
     /// Nobody has missed anything.
     pub fn new(now: Time) -> Self {
         let (absences, next_look) = (BTreeMap::new(), now + IDLE_GAP);
-        Self {
-            absences,
-            idle_since: now,
-            last_height: now,
-            idle_gap: IDLE_GAP,
-            next_look,
-            next_ask: None,
-        }
+        Self { absences, idle_since: now, last_height: now, idle_gap: IDLE_GAP, next_look }
     }
 
     /// A height has led to `section`, and the elders in `missing` have not voted in it so far.
@@ -82,9 +67,6 @@ impl MissedVotes {
                 self.absences.insert(seat.key, Absence { heights, last: now, ..run });
             }
         }
-        if collects(section) && !self.absences.is_empty() {
-            self.next_ask.get_or_insert(now + ASK_AFTER);
-        }
         // Another elder's timer may have run out a little sooner than this one's.
         let was_heartbeat = now - self.last_height >= self.idle_gap - self.idle_gap / 16;
         if section.authority.since == section.generation {
@@ -96,19 +78,9 @@ impl MissedVotes {
         self.next_look = now + if self.absences.is_empty() { self.idle_gap } else { SUSPECT_GAP };
     }
 
-    /// An elder's vote or answer has come late, for the height that is `age` before the latest. An answer to our
-    /// asking may take several heights.
-    pub fn excuse(&mut self, section: &Section, voter: &PublicKey, age: usize) {
-        let is_missed = |run: &Absence| collects(section) && age < run.heights as usize;
-        if age == 0 || self.absences.get(voter).is_some_and(is_missed) {
-            self.absences.remove(voter);
-        }
-    }
-
-    /// The elders to ask now.
-    pub fn take_asks(&mut self, now: Time, absent: &BTreeSet<PublicKey>) -> Vec<PublicKey> {
-        let is_due = self.next_ask.take_if(|at| *at <= now).is_some();
-        self.absences.keys().filter(|key| is_due && !absent.contains(key)).copied().collect()
+    /// An elder's vote has come late.
+    pub fn excuse(&mut self, voter: &PublicKey) {
+        self.absences.remove(voter);
     }
 
     /// The silent elders. Those that are `absent` are the failure detector's business.
@@ -132,9 +104,9 @@ impl MissedVotes {
         due
     }
 
-    /// When a heartbeat or asking may be due.
+    /// When a heartbeat may be due.
     pub fn poll_timeout(&self) -> Time {
-        self.next_ask.map_or(self.next_look, |at| at.min(self.next_look))
+        self.next_look
     }
 
     fn unexplained(&self, absent: &BTreeSet<PublicKey>) -> impl Iterator<Item = &Absence> {

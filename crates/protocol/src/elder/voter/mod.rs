@@ -49,19 +49,13 @@ use vote_recovery::VoteRecovery;
 use crate::consensus::{Logged, Message};
 use crate::disk::DiskResult;
 use crate::elder::Stall;
-use crate::history::{Change, Draft, Entry, Equivocation, Slot, Tip};
+use crate::history::{Change, Draft, Entry, Equivocation, Tip};
 use crate::io::{CallId, CallResult, Context, DiskId, Origin, Party, RequestId, earliest};
 use crate::wire::{Refusal, Reply, Request, Response};
 use crate::{Address, PublicKey, Time};
 
 /// All that an elder sends in a first round: work or a proposal, and two votes, with one to spare.
 const EARLY_PER_ELDER: usize = 4;
-
-/// An answer to a starting elder has its latest vote, those among the early messages, a polka and a proposal.
-const OWN_VOTES_MESSAGES: usize = 1 + EARLY_PER_ELDER + 2;
-
-/// Time for a handshake and a slow disk, and half of what the others wait before they ask for a vote.
-const STRAGGLERS_WAIT: Duration = Duration::from_secs(1);
 
 /// What the voter tells its owner.
 #[derive(Clone, Debug)]
@@ -98,10 +92,7 @@ pub struct Voter {
     held_since: Option<Time>,
     confirmations: Confirmations,
     missed_votes: MissedVotes,
-    /// Whether it has in the last slot.
-    has_abstained: bool,
-    /// As the last slot's collector: when to pass on the votes that have come after its end, and whose may.
-    stragglers: Option<(Time, Slot, BTreeSet<PublicKey>)>,
+    absent: BTreeSet<PublicKey>,
     events: VecDeque<VoterEvent>,
 }
 
@@ -121,8 +112,7 @@ impl Voter {
             held_since: is_held.then_some(cx.now),
             confirmations: Confirmations::default(),
             missed_votes: MissedVotes::new(cx.now),
-            has_abstained: false,
-            stragglers: None,
+            absent: BTreeSet::new(),
             events: VecDeque::new(),
         };
         voter.advance(cx);
@@ -144,13 +134,8 @@ impl Voter {
         let mut next = Height::new(cx, &mut self.log, Vec::new());
         let failed = cx.section.certified.as_ref().map_or(0, |last| last.certificate.round);
         (next.lag, next.uplink) = (self.height.lag, self.height.uplink.next(failed));
-        (next.allowed, next.absent) = (self.height.allowed, self.height.absent.clone());
+        next.allowed = self.height.allowed;
         let ended = std::mem::replace(&mut self.height, next);
-        self.has_abstained = ended.is_abstaining();
-        let left_out = ended.left_out();
-        if !left_out.is_empty() {
-            self.stragglers = Some((cx.now + STRAGGLERS_WAIT, ended.slot(), left_out));
-        }
         let attended = ended.was_attended();
         let mut missing = self.recent_votes.close(cx, &mut self.log, ended.into_ballots());
         missing.retain(|key| attended && *key != cx.key.public());
@@ -199,9 +184,6 @@ impl Voter {
         match request {
             Request::OwnVotes => {
                 let mut messages = self.latest_votes_of(cx, from.key);
-                if cx.section.authority.has(&from.key) {
-                    messages.extend(self.height.causes(cx));
-                }
                 messages.extend(self.is_copy.then(|| Message::Restored(self.height.slot())));
                 cx.out.reply(id, Response::OwnVotes(messages));
             }
@@ -247,7 +229,7 @@ impl Voter {
 
     /// The owner has work for this slot. Cheap, and harmless to repeat.
     pub fn wake(&mut self, cx: &mut Context) {
-        if self.height.wake(cx) {
+        if self.height.wake(cx, &self.absent) {
             self.advance(cx);
         }
     }
@@ -272,19 +254,19 @@ impl Voter {
                 let error = format!("its own proposal is invalid: {invalid}");
                 self.events.push_back(VoterEvent::Failed(error));
             }
-            self.height.offer(cx, &mut self.log, draft.and_then(Result::ok));
+            self.height.offer(cx, &mut self.log, draft.and_then(Result::ok), &self.absent);
             self.advance(cx);
         }
     }
 
     /// Names the elders that the failure detector cannot reach, so as not to wait for them.
     pub fn set_absent(&mut self, absent: BTreeSet<PublicKey>) {
-        self.height.absent = absent;
+        self.absent = absent;
     }
 
     /// The elders that are to get a report or "ready" after so many `waits` in vain, unless all are.
     pub fn audience(&self, cx: &Context, waits: usize) -> Option<BTreeSet<PublicKey>> {
-        collector::audience(cx, &self.height.absent, waits)
+        collector::audience(cx, &self.absent, waits)
     }
 
     /// Names the successors that a proposal for this slot may seat without their "ready".
@@ -304,7 +286,7 @@ impl Voter {
 
     /// The seats that can be reached, but have cast no vote in several heights.
     pub fn silent(&self) -> Vec<Address> {
-        self.missed_votes.silent(&self.height.absent)
+        self.missed_votes.silent(&self.absent)
     }
 
     /// Why this elder does not vote, or why its votes decide nothing.
@@ -359,10 +341,9 @@ impl Voter {
             Ok(Reply { response: Response::OwnVotes(mut messages), .. }) => {
                 let mark = messages.pop_if(|last| matches!(last, Message::Restored(_)));
                 vote_recovery.answered(elder, mark.is_some());
-                for message in messages.into_iter().take(OWN_VOTES_MESSAGES) {
+                for message in messages.into_iter().take(1 + EARLY_PER_ELDER) {
                     self.route(cx, elder, message);
                 }
-                self.height.heed_causes(cx);
             }
             // The elder is down, or is starting too. It will be asked again.
             Ok(_) | Err(_) => {}
@@ -384,19 +365,8 @@ impl Voter {
     /// Does what is due.
     pub fn handle_timeout(&mut self, cx: &mut Context) {
         let alone = cx.section.authority.seats.len() == 1;
-        if self.missed_votes.take_heartbeat(cx.now, &self.height.absent) && !alone {
+        if self.missed_votes.take_heartbeat(cx.now, &self.absent) && !alone {
             self.height.send_heartbeat(cx, &mut self.log);
-        }
-        if let Some((_, slot, mut late)) = self.stragglers.take_if(|(at, ..)| *at <= cx.now) {
-            let cast = self.recent_votes.find(slot).into_iter().flat_map(|(_, it)| it.of_round(0));
-            let votes = Vec::from_iter(cast.filter(|signed| late.remove(&signed.voter)).copied());
-            if !votes.is_empty() {
-                self.log.send(cx, Message::Votes(votes), |_| true);
-            }
-        }
-        let unheard = self.missed_votes.take_asks(cx.now, &self.height.absent);
-        if let Some(slot) = self.recent_votes.latest().filter(|_| !unheard.is_empty()) {
-            self.log.send(cx, Message::Heartbeat(slot), |key| unheard.contains(key));
         }
         self.confirmations.expire(cx);
         self.advance(cx);
@@ -409,7 +379,6 @@ impl Voter {
             self.vote_recovery.as_ref().and_then(|it| it.poll_timeout(self.height.lag)),
             self.confirmations.poll_timeout(),
             Some(self.missed_votes.poll_timeout()),
-            self.stragglers.as_ref().map(|(at, ..)| *at),
         ])
     }
 
@@ -429,7 +398,7 @@ impl Voter {
         }
         let is_current = slot == self.height.slot();
         let term = is_current.then_some(&cx.section.authority);
-        let Some(term) = term.or_else(|| Some(&self.recent_votes.find(slot)?.1.authority)) else {
+        let Some(term) = term.or_else(|| Some(&self.recent_votes.find(slot)?.authority)) else {
             return Some(message);
         };
         let message = message.lengthened(term).unwrap_or(message);
@@ -437,14 +406,9 @@ impl Voter {
             self.height.set_copy(self.is_copy);
             self.height.admit(cx, &mut self.log, from, message);
         } else if let Message::Votes(votes) = message {
-            let age = self.recent_votes.admit(cx, &mut self.log, &votes)?;
-            votes.iter().for_each(|it| self.missed_votes.excuse(cx.section, &it.voter, age));
-        } else if matches!(message, Message::Heartbeat(_)) {
-            if collects(cx.section) && self.may_sign() && !self.has_abstained {
-                self.log.send(cx, Message::Present(slot), |key| *key == from);
+            for voter in self.recent_votes.admit(cx, &mut self.log, &votes) {
+                self.missed_votes.excuse(&voter);
             }
-        } else if matches!(message, Message::Present(_)) && collects(cx.section) {
-            self.missed_votes.excuse(cx.section, &from, self.recent_votes.find(slot)?.0);
         }
         None
     }
@@ -467,7 +431,7 @@ impl Voter {
 
     fn advance(&mut self, cx: &mut Context) {
         if let Some(vote_recovery) = &mut self.vote_recovery {
-            vote_recovery.advance(cx, &self.height.absent, self.height.lag);
+            vote_recovery.advance(cx, &self.absent, self.height.lag);
         }
         if self.may_sign() {
             // Confirmations are signed before the height moves on. Otherwise those that have waited
@@ -475,7 +439,7 @@ impl Voter {
             if self.height.is_open() {
                 self.confirmations.sign(cx, self.height.slot());
             }
-            self.height.advance(cx, &mut self.log);
+            self.height.advance(cx, &mut self.log, &self.absent);
         }
         self.events.extend(self.height.take_error().map(VoterEvent::Failed));
         let evidence = [self.recent_votes.take_evidence(), self.height.ballots().take_evidence()];

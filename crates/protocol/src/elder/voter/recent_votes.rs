@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use super::ballots::{Ballots, is_far};
+use super::ballots::{Ballots, is_far, voters};
 use super::gossip::ring;
 use super::log::Log;
 use crate::PublicKey;
@@ -78,9 +78,9 @@ impl RecentVotes {
         self.awaited.truncate(AWAITED_KEPT);
     }
 
-    /// How many slots have ended since `slot`, and its votes, if it is among those kept.
-    pub fn find(&self, slot: Slot) -> Option<(usize, &Ballots)> {
-        self.slots.iter().map(|(ballots, _)| ballots).enumerate().find(|(_, it)| it.slot == slot)
+    /// The votes of `slot`, if it is among those kept.
+    pub fn find(&self, slot: Slot) -> Option<&Ballots> {
+        self.slots.iter().map(|(ballots, _)| ballots).find(|ballots| ballots.slot == slot)
     }
 
     /// Whether `slot` is among those kept, and `key` had a seat in it.
@@ -88,28 +88,23 @@ impl RecentVotes {
         self.slots.iter().any(|(ballots, _)| ballots.slot == slot && ballots.has_seat(key))
     }
 
-    /// The latest slot.
-    pub fn latest(&self) -> Option<Slot> {
-        self.slots.front().map(|(ballots, _)| ballots.slot)
-    }
-
-    /// Takes late votes. If they are genuine, it gives how many slots have ended since theirs.
+    /// Takes late votes, and gives the elders who are thus shown to have voted in the latest slot.
     pub fn admit(
         &mut self,
         cx: &mut Context,
         log: &mut Log,
         votes: &[SignedVote],
-    ) -> Option<usize> {
+    ) -> BTreeSet<PublicKey> {
         for (age, (ballots, decision)) in self.slots.iter_mut().enumerate() {
             let near = votes.iter().all(|signed| !is_far(signed.vote.round, decision.round));
             if near && ballots.verify(cx.network, votes) {
                 let new: Vec<_> = votes.iter().filter(|vote| ballots.add(**vote)).collect();
                 pass_on(cx, log, ballots, *decision, new.into_iter());
                 self.evidence.extend(ballots.take_evidence());
-                return Some(age);
+                return voters(votes.iter().filter(|_| age == 0));
             }
         }
-        None
+        BTreeSet::new()
     }
 
     /// New evidence.

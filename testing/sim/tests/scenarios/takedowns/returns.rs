@@ -2,7 +2,7 @@
 
 use sectionstore_protocol::wire::{Refusal, Response};
 use sectionstore_protocol::{Address, Notices};
-use sectionstore_sim::{HostId, Setup, World, millis, secs};
+use sectionstore_sim::{Conditions, HostId, Setup, World, millis, secs};
 
 use super::{read_beside, tell, withdrawing};
 use crate::words::*;
@@ -100,5 +100,24 @@ fn two_nodes_that_return_to_a_dead_network_serve_readers_all_the_same() {
     world.run_for(secs(20));
     for node in pair {
         assert!(matches!(read_beside(&mut world, node, chunk), Response::Whole(_)));
+    }
+}
+
+/// They are too many to ask each other in time, so each seeks notices for as long as it may. On fast links a read has
+/// soon asked them all.
+#[test]
+fn a_read_outlasts_the_wait_of_nodes_that_all_start_together() {
+    let conditions = Conditions { delay: millis(2), jitter: millis(2), ..Conditions::HOME };
+    let mut world = World::grown(Setup { conditions, ..Setup::new(1) }.one_section(7), 30);
+    let client = world.add_client();
+    let chunks = world.save(client, 8);
+    world.settle();
+    let nodes = world.nodes();
+    nodes.iter().for_each(|node| world.kill(*node));
+    nodes.iter().for_each(|node| world.restart(*node));
+    let reads = Vec::from_iter(chunks.iter().map(|chunk| world.begin_read(client, *chunk, None)));
+    for read in reads {
+        world.finish(read);
+        assert!(world.succeeded(read), "a read gives up while its holders are starting");
     }
 }
