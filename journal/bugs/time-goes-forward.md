@@ -39,6 +39,7 @@ A seeded test has 200 histories of two grants, through `put` and S3, and four ki
 ## What stays
 
 - A version that is withdrawn although its grant is not revoked, such as the staff's own mistake.
+- A withdrawal that comes before the cure.
 - A theft that is undone through S3, or by `rm` or `put` before the revocation or after a colleague's version.
 - An edit between the note and the withdrawal, if it changes a folder that the stolen grant has saved. So a cure in two commands can fail: an independent test ran `rm` of the thief's file and then `put` over his forgery, and `aws s3 sync` skipped a correction.
 - Comparisons past the note's limits.
