@@ -60,7 +60,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [ready.md](ready.md) | A new set of elders is seated once a quorum of it is ready. |
 | [admission.md](admission.md) | Invites, the founder's key, stamps and tickets. |
 | [notice.md](notice.md) | Three keys, revocation, and tickets that last. |
-| [signing-on-the-head.md](signing-on-the-head.md) | A model of how notices are numbered, two small mends, and the rule that is not built. |
+| [signing-on-the-head.md](signing-on-the-head.md) | Two seals on what a quorum has adopted, so that no other copy of the folder undoes a command. |
 | [keys-stay-put.md](keys-stay-put.md) | New keys are made where they are used, and named at the signer. |
 | [ask-the-steward.md](ask-the-steward.md) | Which undone withdrawals go down again, and which grants a rebuild keeps. |
 | [merges.md](merges.md) | Merging without rollback. |

@@ -1,57 +1,90 @@
-# Signing on the network's head: modelled, and not built
+# Sealing a notice on the network's head
 
-A model shows that two large steps above what a quorum has confirmed would keep any copy of the steward's folder from undoing a finished command, if the key is at hand.
-It also shows that no rule does so for two offline copies of a key. We have not built the two steps, and have made two smaller changes that the model passes within their bounds.
+A command that has its key at hand signs its notice twice more, each time after a quorum has adopted the last. No other copy of the steward's folder can then undo it.
+A key that signs only once, offline, gets no such guarantee, and no rule could give it one.
 
 ## The problem
 
-Nodes take the notice with the highest number from anyone, however late. So a notice that one copy of the folder has signed can undo what another has finished: from an old ticket, a mislaid file, or the one node that a killed command has reached.
+Nodes take the notice with the highest number from anyone, however late. So a notice that one copy of the folder had signed could undo what another had finished: from a mislaid file, from the one node that a killed command had reached, or from a command that had heard only nodes which were behind.
+Three tests of the model showed that. On real nodes, two offline revocations in a backup outranked the next revocation of the true folder.
 
-## The model
+Whatever the rule is, a revocation must work without a quorum and with an offline key. Folders of 0.5.0 have such notices waiting, and nodes of 0.5.0 compare only the epoch, the number and a hash.
 
-[`testing/spec/src/notices.rs`](../testing/spec/src/notices.rs) has two folders and four commands in turn. A command finishes, is killed, hears only a lagging node, is signed by an offline key and delivered or dropped, or has no network at all.
-A thief keeps every notice that has left a folder, and hands it over at any time. Ties go either way. The invariant is that the network has every change whose command has succeeded.
+## The rule
 
-| rule | what may happen | result |
-|---|---|---|
-| today's | anything, with one folder | holds |
-| 0.5.0's | two folders, which sign offline or finish | an offline `relays` in one undoes a setting that the other has announced |
-| today's | the same | holds |
-| today's, and one key with one note | anything but lagging nodes | holds |
-| today's | a command is killed in the other folder | **its notice can undo a later one** |
-| today's, even with the note | the other folder hears only lagging nodes | **it can undo an earlier one** |
-| two steps on the head | anything, with the key at hand, or with one note | holds |
-| one step on the head | the same | a killed command ties with the next |
-| any of these | two offline copies of a key | a dropped file wins |
+A steward's number has five kinds of step, and each outranks any run of those before it.
 
-It leaves out commands that run at the same moment, which `rivals.rs` detects, and a thief of the steward's key, whose notices a new epoch voids whatever their numbers. It checks no liveness.
+| step | who takes it |
+|---|---|
+| minor | `relays` without a network, as only this step gets into a ticket |
+| middle | every command that has looked at the network |
+| long | any other setting without a network |
+| major | a revocation without a network |
+| seal | only a repeat of the notice that the first section's quorum has just adopted |
 
-**A wrong guess.** We expected the note to make the root's series safe in all cases. The checker found the lagging node in three steps: the note says only how high the key has signed, and a purge or a change of key is above that anyway.
+When a command's first notice is adopted, no notice anywhere is more than one seal above it. The command's second seal is two above, so it outranks them all. What is signed later and higher has been built on the head, and so has the change.
 
-## What was built
+A seal of the root's adds two to its count of purges, which is what nodes compare first. The rule is in [`seals.rs`](../crates/steward/src/seals.rs). Each seal goes through the same check for rivals as the first notice, as two commands that run at once could otherwise tie.
 
-- **Only `relays` takes a small step without a network.** `home`, `zones` and `put-via` took one too, so an old folder's ticket could outnumber them. They now take the middle step that they took with a ticket.
+## The options
+
+[The model](../testing/spec/src/notices.rs) has two folders and four commands. A command may be killed after any notice, hear only a node that has any notice ever signed, or sign offline. Anyone hands over any notice at any time, even in the middle of a command, and ties go either way.
+
+| rule | result |
+|---|---|
+| no seal, as in 0.5.0 | a killed, lagging or mislaid notice undoes a finished command |
+| one seal | a killed command's seal ties with the next command's |
+| **two seals** | holds, in 1,093,802 states |
+| two seals, and 0.5.0's major step for online revocations | holds for sealed commands. But a command that fails before its seals can undo an offline folder's announced notice. |
+| **two seals, and the middle step online** | that holds too, in 23,528 states |
+| two large steps, of which the first has the change | holds in an earlier model (2063e5a8), but only if nothing else takes a large step |
+
+**The last rule was the plan, and costs one adoption less.** Every command would first need a quorum's word on the head, in a file for an offline key, and 0.5.0's waiting revocations have taken large steps already.
+Seals leave all of that alone, as they use number bits above 0.5.0's steps. A command that fails has also put nothing high at large that the network had not adopted.
+
+**Can a seal be saved?** We found three ways on paper, and built none.
+
+- Seal by the height of the entry that has adopted the notice. That needs one seal, but the root's rank has only 16 bits for it.
+- Skip the first seal if the head was a finished command's. The root's notice has no room that shows this, so the two series would need two rules.
+- Let protocol 6 compare a new field first. Nodes of 0.5.0 would then disagree with the others about which notice is the later. Nodes that check a chain of notices would divide for good on two children of one head.
+
+**A thief of the steward's key** gains nothing. `replace-key` still needs no head, and the new key's numbers start anew. The model has him sign the highest number at any moment, and checks that a cure can be signed in every state, whoever answers, and that it can succeed.
+
+**The root key's note** had one gap. A command that heard only lagging nodes could replace a key above a delivered file of the same root key, with only a warning. It now asks the quorum, and without one needs `--overrule`.
+
+## What it costs
+
+COST
+
+Each section has up to three entries for a command, where it had one. A steward's key lasts for 131,000 commands, and the next starts anew. The root's count lasts for 13,000 sealed purges, or 16,000 other commands, and after that its notices are ordered by key and number alone.
+
+A backup from before any sealed command of the root's can no longer replace a key offline: its notice is below the network's, and `announce` says so. With a ticket it can.
+
+## Wrong guesses
+
+- **That `descent.rs` and the other guards could go.** They could only if every notice were sealed. An offline key's are not, and a backup can still outnumber those, so the guards stay and the steward's code has grown.
+- **That the middle step would shield an offline folder from every failed command.** The checker found the killed seal below.
+- **That the note would make the root's series safe in all cases.** It says only how high the key has signed, and a purge or a change of key is above that anyway.
+
+## Earlier mends
+
+- **Only `relays` takes a minor step without a network.** `home`, `zones` and `put-via` took one too, so an old folder's ticket could outnumber them.
 - **The root steps above its note, if a person says so.** A notice that would not outrank the last one that the key has signed is refused. With `--overrule` it takes a higher count of purges, which voids that one. An earlier attempt did so unasked, and [undid a real purge](bugs/signed-file-outlasts-a-later-notice.md) when only a lagging node answered.
-
-The first has a cost. After an offline setting, new relays stay out of the folder's ticket until the folder has seen that setting delivered, as after an offline revocation. The command says so.
-
-## Why the two steps were not built
-
-They hold only if *no* command takes a large step without a quorum. Today `revoke` does so with no network at all, which the manual recommends for the steward's key, and folders of 0.5.0 have such notices waiting.
-So every command would first need a fetched head, in a file for an offline key, and each of the three ways of delivering would need a second round. With any one of those left as it is, the guarantee is gone and only the cost stays.
-That did not fit into this release, in which purges were rewritten too. It is the next thing to try, and would make `descent.rs` needless.
 
 ## What has no fix
 
-**Two copies of a key that sign once each.** Both are shown the same head, and neither hears of the other. One notice is delivered, and the other is dropped. Swap the two fates, and the signers have seen exactly the same, so they sign the same two notices.
-Nodes order those alike in both runs, so in one of them the dropped notice wins. This covers an offline root key without its note, and relays or contacts that two folders name without a network.
+An independent test has checked the first argument and the last. Nobody has yet checked the three between them.
 
-**A ticket that lacks new contacts.** An offline folder is the same whether its last long step was announced from another machine, or was never delivered while another copy signed a halt. In the first case nodes take new contacts only from a notice above that step. In the second, a ticket with such a notice undoes the halt.
-Signing on the head does not help: a small step above the last head that the folder knows is below the network's, so no node takes it. The folder must hear from the network, and `steward invite --ticket` is how it does. Until then the command says that its ticket lacks the change.
+**Two copies that sign once each.** Both are shown the same head, and neither hears of the other. One notice is delivered, and the other is dropped. Swap the two fates, and the signers have seen exactly the same, so they sign the same two notices.
+Nodes order those alike in both runs, so in one of them the dropped notice wins. This covers relays or contacts that two folders name without a network.
 
-## An independent check
+**An offline notice and a killed seal.** An online command's last notice must outrank whatever an offline copy has signed meanwhile, as that may be mislaid. Kill the command just after it has signed that notice. If the offline one is then delivered in place of what the network had, the killed one can undo it.
+`announce` refuses to replace another copy's change, so this takes `--lift`, a ticket made by hand, or an offline folder that had taken the change over.
 
-The first argument holds only if *both* copies sign offline, once each. It had also been used for a root key without its note. But if the later command has its key at hand, two steps on the head outrank a dropped notice, and today's rule does not. The same is true of the steward's key, which has no note.
-The model now shows both (`a_mislaid_notice_of_another_folder_undoes_no_later_command`), and that case is part of the open bug.
+**An offline root key, and a copy of it without the note.** A change of key or a purge outranks all lower ranks at nodes of 0.5.0, and a change of key must work without a quorum. To outrank those, each offline signature would have to raise the count of purges.
+Then a backup's dropped `contacts` would outrank an offline change of key, or tie with it, and so bring a stolen key back. That trades one fault for a worse one.
 
-The second argument holds for nodes, but not for the ticket's holder, for whom [something is left to try](bugs/ticket-lacks-new-contacts-after-a-resize.md). So that is an open bug again.
+**A root key that voids file after file.** Each such file must outrank the last, so their ranks have no bound. A copy of the key that lacks the note must choose a finite rank, which enough of them pass. Two seals outrank three undelivered purges or voidings, and a killed seal counts as two of those. Larger seals would use up the 16 bits sooner.
+
+**Nodes take no new contacts from a folder that has not heard of its last delivery.** An offline folder is the same whether its last long step was announced from another machine, or was never delivered while another copy signed a halt. In the first case nodes take new contacts only from a notice above that step. In the second, a ticket with such a notice undoes the halt.
+The ticket's *holder* [gets them all the same](bugs/ticket-lacks-new-contacts-after-a-resize.md).

@@ -1,6 +1,6 @@
 # An old steward's folder brought back old settings
 
-**Narrowed in 0.6.0.** No old folder's ticket undoes zones, a home region or a gateway for `put` any more, and a root key with its note refuses to sign beside its own contacts. Relays that two folders name offline [have no fix](../signing-on-the-head.md#what-has-no-fix). A killed command or a mislaid notice in another folder is [still open](../signing-on-the-head.md#an-independent-check), as an independent test confirms. The rest is the history.
+**Narrowed in 0.6.0.** No old folder's ticket undoes zones, a home region or a gateway for `put` any more, and a root key with its note refuses to sign beside its own contacts. Relays that two folders name offline [have no fix](../signing-on-the-head.md#what-has-no-fix). A killed command or a mislaid notice in another folder undoes no command that has [sealed its notice](../signing-on-the-head.md). The rest is the history.
 
 Found by a reading of the journal and the manual, at 71c9db53.
 

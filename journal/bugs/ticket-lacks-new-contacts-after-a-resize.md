@@ -1,8 +1,9 @@
 # A ticket lacks new contacts after an offline `resize`
 
-**Open.** It now also follows an offline `home`, `zones` or `put-via`. `the_ticket_gets_new_contacts_although_an_offline_notice_was_carried_away` is expected to fail.
+**Narrowed in 0.6.0.** A command that names contacts or relays without a network signs them a second time, by a minor step on the notice that the ticket has (`steward/src/tickets.rs`). So the ticket's holder has them, and `the_ticket_gets_new_contacts_although_an_offline_notice_was_carried_away` passes.
+The second notice is below the folder's own, and is noted among those that the folder follows, so `announce` takes it for no other copy's.
 
-An independent test has checked [the argument that it has no fix](../signing-on-the-head.md#what-has-no-fix). It holds for what *nodes* take from such a ticket. But the ticket's holder needs no notice that nodes take: the second signature at the end of this file is left to try. The rest is the history.
+Nodes that have had the long step ignore it, which [has no fix](../signing-on-the-head.md#what-has-no-fix), as an independent test has checked. A gathered file still has one signature: its folder is online, and delivers it. The rest is the history.
 
 Found by an independent test of the mends.
 
@@ -22,7 +23,7 @@ The same holds after a carried `require-protocol`, and for new relays.
 
 ## A notice that is carried away
 
-**Open** (`testing/known-bugs/upgrade/ticket-lacks-new-contacts-after-require-protocol.py`). [The fix for halts](old-ticket-undoes-a-halt.md) has brought it to `require-protocol`.
+**It was open** (`testing/known-bugs/upgrade/ticket-lacks-new-contacts-after-require-protocol.py`). [The fix for halts](old-ticket-undoes-a-halt.md) has brought it to `require-protocol`.
 
 **An attempt.** [The patch](../patches/least-protocol-in-tickets.patch) gives `require-protocol` no long step, and lets tickets carry it, as 0.4.0 did. The script passes with it, and three tests fail.
 Two of them show an old setting come back: `an_old_stewards_folder_brings_back_no_setting_however_often_it_signs` and `a_backups_purge_brings_back_no_setting`. That is worse than a ticket which lacks its contacts and says so.

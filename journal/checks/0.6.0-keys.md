@@ -18,7 +18,7 @@ An independent test on real processes, from the documents, in networks of 7 to 2
 - **`--keep-grant` was passed over at `--deliver`.** If it had not been given at `--gather` too, the command succeeded and ended that grant. It now refuses.
 - **`reissue` with a section stopped** revoked the invite, made no new one, and advised only `announce`. It now says that no invite is made.
 - **The guide's cure for a theft failed after a thief's undo,** which is what its `--take-down all` is for. It also needs `--lift` or `--overrule`, and the guide now says which.
-- **Two limits were open bugs,** in whole or in part: see [the check of their arguments](../signing-on-the-head.md#an-independent-check).
+- **Two limits were open bugs,** in whole or in part: the argument for two offline keys had been used for a key at hand too, and that for contacts held only for nodes. Both have [since been narrowed](../signing-on-the-head.md#what-has-no-fix).
 
 ## The cost of consent at delivery
 

@@ -8,5 +8,7 @@ pub mod files;
 pub mod grants;
 pub mod named;
 pub mod revocation;
+pub mod seals;
+pub mod tickets;
 pub mod undos;
 pub mod withdrawal;

@@ -1,8 +1,9 @@
-//! How the numbers of notices are chosen, as in the binary's `steward` commands.
+//! How the numbers of notices are chosen, as in the crate `steward`'s `seals.rs`.
 //!
-//! Two copies of the steward's folder sign in one series, one command at a time. Nodes take whichever notice has the
-//! highest number, from anyone. A thief keeps every notice that has left a folder, and hands it over when he likes.
-//! Each command makes one change, on top of all that its folder has and that it is shown.
+//! Two copies of the steward's folder sign, one command at a time. Nodes take whichever notice has the highest
+//! number, from anyone. Every notice that was ever signed is at large: a node that is behind may show it, and anyone may
+//! hand it over, even in the middle of a command. Each command makes one change, on top of all that its folder has and
+//! that it is shown, and may be killed after any notice.
 
 use std::collections::BTreeSet;
 
@@ -10,193 +11,182 @@ use stateright::{Model, Property};
 
 /// What a command has reported stays so.
 pub const NOTHING_UNDONE: &str = "the network has every change whose command has succeeded";
+/// Whatever a thief has signed, and whoever answers.
+pub const CURABLE: &str = "a new key can be signed, and nodes then keep nothing of the thief's";
 
 /// Ordered as nodes order them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Notice {
-    /// Counts steps of each [`Size`], the large ones first.
-    number: [u8; 3],
+    /// That of the steward's key.
+    epoch: u8,
+    /// Counts steps of each [`Size`], the largest first.
+    number: [u8; 5],
     /// Stands for the hash, which decides between equal numbers.
     tie: u8,
     /// A bit for each command.
     changes: u8,
 }
 
+/// The thief signs the highest number, as no other can do more.
+const THIEFS: Notice = Notice { epoch: 0, number: [u8::MAX; 5], tie: 0, changes: 0 };
+
 #[derive(Clone, Copy)]
 enum Size {
-    Large,
+    Seal,
+    Major,
+    Long,
     Middle,
-    Small,
+    Minor,
 }
 
-fn above(mut number: [u8; 3], size: Size) -> [u8; 3] {
-    number[size as usize] += 1;
-    number[size as usize + 1..].fill(0);
-    number
+impl Notice {
+    fn above(mut self, size: Size) -> Option<Self> {
+        self.number[size as usize] = self.number[size as usize].checked_add(1)?;
+        self.number[size as usize + 1..].fill(0);
+        Some(self)
+    }
 }
 
 /// What a command changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Change {
-    /// A revocation, a withdrawal, a purge or a key.
-    Grave,
-    /// Any other, but for the next.
+    /// A revocation or a withdrawal.
+    Takedown,
+    /// Any other, but for the next two.
     Setting,
-    /// Relays or contacts, which must be able to spread by a ticket.
-    WayIn,
+    /// The relays, which must be able to spread by a ticket.
+    Relays,
+    /// The steward's key, after a theft.
+    Key,
 }
 
-/// How a command runs.
+/// What a command sees of the network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Way {
-    /// With the key and a quorum.
-    Whole,
-    /// The same, but it is killed once one node has its last notice.
-    Killed,
-    /// The same for its first notice, if it signs two.
-    KilledEarly,
-    /// Only a node that has seen this many adoptions answers, so the command delivers and fails.
+pub enum Sight {
+    /// What the quorum has adopted.
+    Head,
+    /// Only a node that has the notice at this place among all.
     Lagging(usize),
-    /// An offline key signs once, for what a quorum has shown, and that is delivered.
-    Carried,
-    /// The same, but the file is mislaid.
-    Dropped,
-    /// With no network at all. The folder's ticket may carry the notice.
+    /// Nothing: its key is offline, or nobody answers. It signs once, and ends.
     Blind,
-    /// The same, and `announce` then delivers it, which fails if it would undo anything.
-    Announced,
-}
-
-impl Way {
-    fn is_blind(self) -> bool {
-        matches!(self, Self::Blind | Self::Announced)
-    }
 }
 
 /// What can happen next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Step {
-    /// A command runs in this folder.
-    Run(usize, Change, Way),
-    /// The thief hands over the notice that is at this place among his.
-    Surface(usize),
+    /// A command begins in this folder.
+    Run(usize, Change, Sight),
+    /// `announce` delivers this folder's notice where the key is, unless that would undo anything.
+    Announce(usize),
+    /// The same on a machine without the key, which cannot seal.
+    Carry(usize),
+    /// The running command sees its notice adopted, and signs a seal or succeeds.
+    GoOn,
+    /// It is killed, or gives up.
+    End,
+    /// The quorum adopts the notice that is at this place among all.
+    Adopt(usize),
+    /// A thief of the first key signs.
+    Steal,
 }
 
 /// The folders, the network, and what is at large.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct World {
-    /// The last notice of each folder, and the last that it knows to be delivered.
-    folders: [(Notice, Notice); 2],
-    /// What the first section has adopted, in turn.
-    adopted: Vec<Notice>,
-    at_large: BTreeSet<Notice>,
-    /// The highest number in the note beside the key.
-    noted: [u8; 3],
+    /// The last notice of each folder, and the bit of the command that has signed it.
+    folders: [(Notice, u8); 2],
+    head: Notice,
+    signed: BTreeSet<Notice>,
+    /// The folder of the running command, and the seals that it has signed.
+    running: Option<(usize, u8)>,
     commands: u8,
     reported: u8,
     /// The hash's choice.
     later_wins_ties: bool,
 }
 
-/// How a number is chosen.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Rule {
-    /// As in 0.5.0: the change sets the step's size, and all settings that are signed blind take a small one.
-    SmallSettings,
-    /// As today: only a way in that is signed blind takes a small step.
-    Strides,
-    /// Not built. A large step goes only one above what a quorum has shown, and a command succeeds only after
-    /// two. Without a quorum it takes a middle one, and blind it signs only a way in.
-    Head,
-    /// The same, but a command succeeds after one large step.
-    HeadOnce,
-}
-
 /// The rule, and what may happen.
 #[derive(Clone, Copy)]
 pub struct Rules {
-    /// How a number is chosen.
-    pub rule: Rule,
-    /// Whether both folders use one key, which steps above its note of all that it has signed, as the root's does.
-    pub has_note: bool,
-    /// One or two.
-    pub folders: usize,
+    /// How often a command seals.
+    pub seals: u8,
+    /// Whether a takedown takes a major step even if it has looked at the network, as in 0.5.0.
+    pub strides: bool,
     /// The most commands.
     pub commands: u8,
-    /// Which ways commands may take.
-    pub allows: fn(Way) -> bool,
+    /// Which steps may happen.
+    pub allows: fn(Step) -> bool,
 }
 
 impl World {
-    fn head(&self) -> Notice {
-        self.adopted.last().copied().unwrap_or_default()
+    fn store(&mut self, folder: usize, notice: Notice) {
+        self.folders[folder].0 = notice;
+        self.signed.insert(notice);
     }
 
-    fn hand_over(&mut self, notice: Notice) {
-        if notice > self.head() {
-            self.adopted.push(notice);
-        }
-        let head = self.head();
-        self.at_large.retain(|it| *it > head);
+    fn is_robbed(&self) -> bool {
+        self.signed.contains(&THIEFS)
     }
 }
 
 impl Rules {
-    /// The number for a command in a folder that has `own`, and is shown `seen`.
-    fn number(&self, [own, seen]: [Notice; 2], change: Change, way: Way) -> Option<[u8; 3]> {
-        let last = own.number.max(seen.number);
-        let size = match (self.rule, change, way) {
-            (_, Change::WayIn, _) | (Rule::SmallSettings, Change::Setting, _) if way.is_blind() => {
-                Size::Small
-            }
-            (Rule::SmallSettings | Rule::Strides, Change::Grave, _) => Size::Large,
-            (Rule::SmallSettings | Rule::Strides, ..) => Size::Middle,
-            _ if way.is_blind() => return None,
-            (.., Way::Lagging(_)) => Size::Middle,
-            _ if last[0] > seen.number[0] => Size::Middle,
-            _ => Size::Large,
+    fn run(&self, world: &mut World, folder: usize, change: Change, sight: Sight) -> Option<()> {
+        let seen = match sight {
+            Sight::Head => world.head,
+            Sight::Lagging(at) => *world.signed.iter().nth(at)?,
+            Sight::Blind => Notice::default(),
         };
-        Some(above(last, size))
-    }
-
-    fn run(&self, world: &mut World, folder: usize, change: Change, way: Way) -> Option<()> {
-        let (own, delivered) = world.folders[folder];
-        let seen = match way {
-            Way::Blind | Way::Announced | Way::Lagging(0) => Notice::default(),
-            Way::Lagging(adoptions) => world.adopted[adoptions - 1],
-            _ => world.head(),
+        let (own, bit) = (world.folders[folder].0, 1 << world.commands);
+        let next = match (change, sight) {
+            (Change::Key, _) if !world.is_robbed() => return None,
+            (Change::Key, _) => Notice { epoch: own.epoch.max(seen.epoch) + 1, ..<_>::default() },
+            _ if seen.epoch > own.epoch => return None,
+            (Change::Relays, Sight::Blind) => own.above(Size::Minor)?,
+            (Change::Setting, Sight::Blind) => own.above(Size::Long)?,
+            (Change::Takedown, Sight::Blind) => own.above(Size::Major)?,
+            (Change::Takedown, _) if self.strides => own.max(seen).above(Size::Major)?,
+            _ => own.max(seen).above(Size::Middle)?,
         };
-        let mut number = self.number([own, seen], change, way)?;
-        if self.has_note && number <= world.noted {
-            // A person overrules the note only for a network that shows all that it has.
-            (!way.is_blind() && !matches!(way, Way::Lagging(_))).then_some(())?;
-            number = above(world.noted, Size::Large);
-        }
-        let bit = 1 << world.commands;
         world.commands += 1;
         let tie = if world.later_wins_ties { world.commands } else { u8::MAX - world.commands };
-        let mut notice = Notice { number, tie, changes: own.changes | seen.changes | bit };
-        if self.rule == Rule::Head && matches!(way, Way::Whole | Way::Killed) {
-            world.hand_over(notice);
-            notice.number = above(number, Size::Large);
-        }
-        world.folders[folder].0 = notice;
-        if self.has_note {
-            world.noted = notice.number;
-        }
-        if way == Way::Announced {
-            let head = world.head();
-            (notice > head && head.changes & !notice.changes == 0).then_some(())?;
-            world.hand_over(notice);
-            world.folders[folder].1 = notice;
-            // Of two ways in that were both signed blind, nothing shows which is the later.
-            world.reported |= if change == Change::WayIn { 0 } else { bit };
-        } else if matches!(way, Way::Whole | Way::Carried) {
-            world.hand_over(notice);
-            world.folders[folder].1 = notice;
-            world.reported |= bit;
-        } else if way != Way::Blind || notice.number[..2] == delivered.number[..2] {
-            world.at_large.insert(notice);
+        world.store(folder, Notice { tie, changes: own.changes | seen.changes | bit, ..next });
+        // Of relays that only a ticket spreads, nothing shows which are the later.
+        world.folders[folder].1 =
+            if (change, sight) == (Change::Relays, Sight::Blind) { 0 } else { bit };
+        world.running = (sight != Sight::Blind).then_some((folder, 0));
+        Some(())
+    }
+
+    fn step(&self, world: &mut World, step: Step) -> Option<()> {
+        match step {
+            Step::Run(folder, change, sight) => self.run(world, folder, change, sight)?,
+            Step::Announce(folder) | Step::Carry(folder) => {
+                let (own, bit) = world.folders[folder];
+                let is_new = bit & !world.reported != 0;
+                (is_new && own >= world.head && world.head.changes & !own.changes == 0)
+                    .then_some(())?;
+                world.head = own;
+                match step {
+                    Step::Carry(_) => world.reported |= bit,
+                    // Each run may sign further seals, so it counts.
+                    _ if world.commands == self.commands => return None,
+                    _ => (world.running, world.commands) = (Some((folder, 0)), world.commands + 1),
+                }
+            }
+            Step::GoOn => {
+                let (folder, seals) = world.running.take()?;
+                let (own, bit) = world.folders[folder];
+                (world.head == own).then_some(())?;
+                if seals == self.seals {
+                    world.reported |= bit;
+                } else {
+                    world.store(folder, own.above(Size::Seal)?);
+                    world.running = Some((folder, seals + 1));
+                }
+            }
+            Step::End => drop(world.running.take()?),
+            Step::Adopt(at) => world.head = world.head.max(*world.signed.iter().nth(at)?),
+            Step::Steal => drop(world.signed.insert(THIEFS)),
         }
         Some(())
     }
@@ -211,38 +201,41 @@ impl Model for Rules {
     }
 
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
-        steps.extend((0..world.at_large.len()).map(Step::Surface));
-        let ways =
-            [Way::Whole, Way::Killed, Way::KilledEarly, Way::Carried, Way::Dropped, Way::Blind];
-        let ways = ways
-            .into_iter()
-            .chain([Way::Announced])
-            .chain((0..world.adopted.len()).map(Way::Lagging));
-        for way in ways.filter(|way| (self.allows)(*way) && world.commands < self.commands) {
-            for change in [Change::Grave, Change::Setting, Change::WayIn] {
-                steps.extend((0..self.folders).map(|folder| Step::Run(folder, change, way)));
+        let all = 0..world.signed.len();
+        steps.extend(all.clone().map(Step::Adopt).chain([Step::GoOn, Step::End, Step::Steal]));
+        for folder in (0..2).filter(|_| world.running.is_none()) {
+            steps.extend([Step::Announce(folder), Step::Carry(folder)]);
+            let sights = all.clone().map(Sight::Lagging).chain([Sight::Head, Sight::Blind]);
+            for sight in sights.filter(|_| world.commands < self.commands) {
+                let changes = [Change::Takedown, Change::Setting, Change::Relays, Change::Key];
+                steps.extend(changes.map(|change| Step::Run(folder, change, sight)));
             }
         }
+        steps.retain(|step| (self.allows)(*step));
     }
 
     fn next_state(&self, world: &World, step: Step) -> Option<World> {
         let mut next = world.clone();
-        match step {
-            Step::Run(folder, change, way) => self.run(&mut next, folder, change, way)?,
-            Step::Surface(at) => next.hand_over(*world.at_large.iter().nth(at)?),
-        }
-        Some(next)
+        self.step(&mut next, step).map(|()| next)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
+            // A thief undoes what he likes until the cure, which takes over only its own folder's changes.
             Property::<Self>::always(NOTHING_UNDONE, |_, world| {
-                world.reported & !world.head().changes == 0
+                world.is_robbed() || world.reported & !world.head.changes == 0
             }),
-            Property::<Self>::sometimes(
-                "a notice of no finished command is adopted",
-                |_, world| world.reported != 0 && world.head().changes & !world.reported != 0,
-            ),
+            Property::<Self>::always(CURABLE, |rules, world| {
+                let sights = (0..world.signed.len()).map(Sight::Lagging).chain([Sight::Blind]);
+                sights.filter(|_| world.is_robbed()).all(|sight| {
+                    let mut next = World { commands: 0, ..world.clone() };
+                    rules.run(&mut next, 0, Change::Key, sight).is_some()
+                        && next.folders[0].0 > THIEFS
+                })
+            }),
+            Property::<Self>::sometimes("a command succeeds after any theft", |rules, world| {
+                world.reported != 0 && (!(rules.allows)(Step::Steal) || world.head > THIEFS)
+            }),
         ]
     }
 }
@@ -252,71 +245,79 @@ mod tests {
     use super::*;
     use crate::check::{counterexample, exhaustively};
 
-    /// Two copies of the steward's key, to which anything may happen.
-    const TODAY: Rules =
-        Rules { rule: Rule::Strides, has_note: false, folders: 2, commands: 4, allows: |_| true };
+    const TODAY: Rules = Rules { seals: 2, strides: false, commands: 4, allows: at_hand };
 
-    fn mislays(way: Way) -> bool {
-        matches!(way, Way::Whole | Way::Dropped)
+    fn has_one_key(step: Step) -> bool {
+        !matches!(step, Step::Steal | Step::Run(_, Change::Key, _))
     }
 
-    fn at_hand(way: Way) -> bool {
-        !matches!(way, Way::Carried | Way::Dropped)
+    /// Anything may happen in both folders, and notices are announced where their key is.
+    fn at_hand(step: Step) -> bool {
+        has_one_key(step) && !matches!(step, Step::Carry(_))
     }
 
-    #[test]
-    fn one_folder_undoes_nothing() {
-        exhaustively(Rules { folders: 1, ..TODAY });
-    }
-
-    #[test]
-    fn with_one_note_no_dropped_file_or_killed_command_undoes_anything() {
-        let allows = |way| !matches!(way, Way::Lagging(_));
-        exhaustively(Rules { has_note: true, allows, ..TODAY });
-    }
-
-    #[test]
-    fn no_ticket_of_another_folder_undoes_anything() {
-        let allows = |way| matches!(way, Way::Whole | Way::Carried | Way::Blind | Way::Announced);
-        exhaustively(Rules { allows, ..TODAY });
-        counterexample(Rules { rule: Rule::SmallSettings, allows, ..TODAY }, NOTHING_UNDONE);
-    }
-
-    /// Open: journal/signing-on-the-head.md.
-    #[test]
-    #[should_panic(expected = "counterexample")]
-    fn a_killed_command_in_another_folder_undoes_no_later_one() {
-        exhaustively(Rules { allows: |way| matches!(way, Way::Whole | Way::Killed), ..TODAY });
-    }
-
-    /// Open: the same.
-    #[test]
-    #[should_panic(expected = "counterexample")]
-    fn another_folder_that_hears_only_lagging_nodes_undoes_nothing() {
-        let allows = |way| matches!(way, Way::Whole | Way::Lagging(_));
-        exhaustively(Rules { has_note: true, allows, ..TODAY });
-    }
-
-    /// Open: the same. That is the steward's key, or a root key that has lost its note.
-    #[test]
-    #[should_panic(expected = "counterexample")]
-    fn a_mislaid_notice_of_another_folder_undoes_no_later_command() {
-        exhaustively(Rules { allows: mislays, ..TODAY });
-    }
-
-    #[test]
-    fn two_steps_on_the_head_would_end_all_three_and_one_would_not() {
-        exhaustively(Rules { rule: Rule::Head, allows: mislays, ..TODAY });
-        exhaustively(Rules { rule: Rule::Head, allows: at_hand, ..TODAY });
-        exhaustively(Rules { rule: Rule::Head, has_note: true, ..TODAY });
-        counterexample(Rules { rule: Rule::HeadOnce, allows: at_hand, ..TODAY }, NOTHING_UNDONE);
-    }
-
-    #[test]
-    fn no_rule_holds_for_two_offline_copies_of_a_key() {
-        let allows = |way| !at_hand(way);
-        for rule in [Rule::Strides, Rule::Head, Rule::HeadOnce] {
-            counterexample(Rules { rule, allows, ..TODAY }, NOTHING_UNDONE);
+    /// The first folder is always offline, and the second never.
+    fn one_offline(step: Step) -> bool {
+        match step {
+            Step::Run(folder, _, sight) => {
+                has_one_key(step) && (folder == 0) == (sight == Sight::Blind)
+            }
+            _ => has_one_key(step) && step != Step::Carry(1),
         }
+    }
+
+    #[test]
+    fn no_killed_lagging_or_mislaid_notice_of_another_folder_undoes_a_sealed_command() {
+        exhaustively(TODAY);
+    }
+
+    #[test]
+    fn with_one_seal_or_none_another_folder_undoes_a_command() {
+        for seals in [0, 1] {
+            counterexample(Rules { seals, ..TODAY }, NOTHING_UNDONE);
+        }
+    }
+
+    #[test]
+    fn one_folder_undoes_nothing_even_if_its_notices_are_carried() {
+        let allows = |step| has_one_key(step) && !matches!(step, Step::Run(1, ..));
+        exhaustively(Rules { allows, ..TODAY });
+    }
+
+    #[test]
+    fn no_command_that_ends_before_its_seals_undoes_an_offline_folders_notice() {
+        let allows = |step| one_offline(step) && step != Step::GoOn;
+        exhaustively(Rules { allows, ..TODAY });
+        counterexample(Rules { allows, strides: true, ..TODAY }, NOTHING_UNDONE);
+    }
+
+    /// A limit. A killed command's last seal is the very notice that must outrank mislaid ones if it finishes.
+    #[test]
+    fn a_killed_commands_seal_can_undo_an_offline_notice_that_has_replaced_its_first() {
+        counterexample(Rules { allows: one_offline, ..TODAY }, NOTHING_UNDONE);
+    }
+
+    #[test]
+    fn a_thief_who_signs_the_highest_number_or_cuts_the_nodes_off_does_not_block_the_cure() {
+        exhaustively(Rules { allows: theft, commands: 3, ..TODAY });
+    }
+
+    /// The first folder replaces the key, while the second goes on with the stolen one.
+    fn theft(step: Step) -> bool {
+        !matches!(
+            step,
+            Step::Carry(_) | Step::Run(1, Change::Key, _) | Step::Run(_, Change::Setting, _)
+        )
+    }
+
+    #[test]
+    fn no_number_of_seals_helps_two_offline_copies_of_a_key() {
+        let allows = |step| {
+            matches!(
+                step,
+                Step::Run(_, Change::Takedown, Sight::Blind) | Step::Carry(_) | Step::Adopt(_)
+            )
+        };
+        counterexample(Rules { allows, ..TODAY }, NOTHING_UNDONE);
     }
 }

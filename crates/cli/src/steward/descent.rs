@@ -24,7 +24,7 @@ const RUN: u64 = 1000;
 
 /// Whether a ticket may spread `next` unchecked, if the network has had `last`.
 pub fn is_for_tickets(last: &Notices, next: &Notices) -> bool {
-    let run = |it: &Notices| (it.versions().root.number / RUN, it.versions().steward.run());
+    let run = |it: &Notices| it.versions().root.number / RUN;
     let contacts = last.root().contacts.clone();
     next.differs_slightly(last)
         && run(next) == run(last)

@@ -17,6 +17,8 @@ use sectionstore_protocol::{
     Genesis, Grant, Invite, Name, Network, Notices, Peer, Prefix, PublicKey, Reach, SecretKey,
     Ticket, Zone, codec,
 };
+use sectionstore_steward::seals::{Change, Keys};
+use sectionstore_steward::tickets::with_ways_in;
 
 use super::descent;
 use super::ledger::{self, Issued};
@@ -121,12 +123,14 @@ pub struct Steward {
     pub witness: Option<Section>,
     /// What the folder had when it was opened.
     pub stored: Versions,
-    /// The root, if it has yet to note what it has signed here. It does so once that is stored.
+    /// The root, if it has signed here. It notes that once it is stored, and seals it once it is adopted.
     pub signed_by: Option<Root>,
     /// Whether this command is `purge --undo`, which alone may deliver a shorter list of purged chunks.
     pub undoes_purge: bool,
     /// Whether the steward has said that this folder is right where the network or the root's note differs.
     pub overrules: bool,
+    /// Whether this command of the root's has looked at the network, and no quorum has confirmed what it saw.
+    pub may_lag: bool,
 }
 
 /// The first node of a new network.
@@ -222,6 +226,7 @@ impl Steward {
                 signed_by: None,
                 undoes_purge: false,
                 overrules: false,
+                may_lag: false,
             },
             invite,
         ))
@@ -273,6 +278,7 @@ impl Steward {
             signed_by: None,
             undoes_purge: false,
             overrules: false,
+            may_lag: false,
         })
     }
 
@@ -359,7 +365,7 @@ impl Steward {
             return Ok(());
         }
         undone.lifted().inspect(|it| note(format_args!("Taken over from the network: {it}.")));
-        let Self { dir, notices, network, key, .. } = self;
+        let Self { dir, notices, .. } = &*self;
         let with = |own: &List, more| List::new(notices.items(own).copied().chain(more));
         let revoked = with(&notices.steward().revoked, undone.revoked);
         let mut withdrawn = with(notices.withdrawn(), undone.withdrawn);
@@ -369,11 +375,11 @@ impl Steward {
                 note(format_args!("Careful: {ended}. `steward withdraw --again` takes that down."));
             }
         }
-        notices.amend_steward(network, &key.secret, |notice| {
+        self.amend(Change::Takedown, |notice| {
             (notice.revoked, notice.withdrawn) = (revoked.0, withdrawn.0);
             notice.revision = revision;
         })?;
-        notices.add_pieces(&[revoked.1, withdrawn.1].concat());
+        self.notices.add_pieces(&[revoked.1, withdrawn.1].concat());
         Ok(())
     }
 
@@ -392,18 +398,28 @@ impl Steward {
         Ok(self.notices.outbid_steward(&self.network, &self.key.secret, theirs)?)
     }
 
-    /// Signs a `change` that leaves alone what is revoked and withdrawn. No old copy's ticket can undo it.
-    pub fn change_settings(&mut self, change: impl FnOnce(&mut StewardNotice)) -> Result<()> {
-        Ok(self.notices.amend_steward_settings(&self.network, &self.key.secret, change)?)
+    /// Signs the steward's next notice: the last one, with a `change` of this `kind`.
+    pub fn amend(&mut self, kind: Change, change: impl FnOnce(&mut StewardNotice)) -> Result<()> {
+        let step = kind.step(self.has_looked());
+        Ok(self.notices.amend_steward_by(&self.network, &self.key.secret, step, change)?)
     }
 
-    /// The same, but without the network it takes the one step that a ticket may carry. Nodes that need the new
-    /// relays may hear of them in no other way.
-    pub fn change_relays(&mut self, change: impl FnOnce(&mut StewardNotice)) -> Result<()> {
-        if self.has_looked() {
-            return self.change_settings(change);
+    /// Those that are at hand. `root` is the one that has signed, unless that is [`Self::signed_by`].
+    pub fn keys(&self, root: Option<&Root>) -> Keys {
+        let root = root.or(self.signed_by.as_ref()).and_then(Root::key);
+        Keys { root, steward: Some(self.key.secret.clone()) }
+    }
+
+    /// Gives the ticket the contacts and relays that this command has changed since `before`, without a network.
+    pub fn name_ways_in(&mut self, before: &Notices) -> Result<()> {
+        let (old, keys) = (&self.ticket.notices, self.keys(None));
+        let next = with_ways_in(&self.network, old, [before, &self.notices], &keys)?;
+        if let Some(next) = next.filter(|it| descent::is_for_tickets(old, it)) {
+            // Nodes may take these, and the folder's own must then count as following them.
+            descent::record(&self.dir.join(NOTICE_FILE), [self.stored, next.versions()])?;
+            self.ticket.notices = next;
         }
-        Ok(self.notices.amend_steward_slightly(&self.network, &self.key.secret, change)?)
+        Ok(())
     }
 
     /// Whether this command has seen the network's notices.
@@ -438,7 +454,7 @@ impl Steward {
             ticket.notices = notices.brief();
         }
         secret::replace(&dir.join(NOTICE_FILE), &notice_text(notices))?;
-        self.signed_by.take().inspect(|root| root.note(notices, true));
+        self.signed_by.as_ref().inspect(|root| root.note(notices, true));
         secret::replace(&dir.join(TICKET_FILE), &ticket.to_string())
     }
 
@@ -487,10 +503,11 @@ impl Steward {
 }
 
 /// Tells the steward's folder that the notices of its `file` are `delivered`. A file that lies elsewhere has no folder.
-pub fn note_delivery(file: &Path, delivered: &Notices) -> Result<()> {
+/// Gives the folder with its lock, unless it has signed others since.
+pub fn note_delivery(file: &Path, delivered: &Notices) -> Result<Option<(Steward, File)>> {
     let dir = sectionstore_os::folder_of(file);
     if !file.ends_with(NOTICE_FILE) || Steward::open(dir).is_err() {
-        return Ok(());
+        return Ok(None);
     }
     #[cfg(unix)]
     {
@@ -499,8 +516,10 @@ pub fn note_delivery(file: &Path, delivered: &Notices) -> Result<()> {
         let writer = tempfile::tempfile_in(dir)?.metadata()?.uid();
         ensure!(file.metadata()?.uid() == writer, "the folder is another user's");
     }
-    let _lock = await_lock(dir)?;
-    Steward::open(dir)?.save(delivered)
+    let lock = await_lock(dir)?;
+    let mut steward = Steward::open(dir)?;
+    steward.save(delivered)?;
+    Ok((steward.notices.versions() == delivered.versions()).then_some((steward, lock)))
 }
 
 /// Keeps other commands from signing a notice with the same number, until it is dropped.

@@ -13,6 +13,7 @@ use anyhow::{Context, Result, ensure};
 use sectionstore_protocol::notice::List;
 use sectionstore_protocol::zone::{BadLabel, Block};
 use sectionstore_protocol::{Zone, abroad};
+use sectionstore_steward::seals::Change;
 
 use super::announce::Announcement;
 use super::zones::{self, Row};
@@ -71,7 +72,9 @@ impl Args {
                 "nothing in the table is outside that region: give the whole world's rows"
             );
             let (list, pieces) = List::new(labels.iter().cloned().chain(blocks).map(abroad::item));
-            steward.change_settings(|it| it.abroad = list).context("cannot sign the region")?;
+            steward
+                .amend(Change::Setting, |it| it.abroad = list)
+                .context("cannot sign the region")?;
             steward.notices.add_pieces(&pieces);
             Ok(())
         });

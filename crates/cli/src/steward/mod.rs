@@ -42,6 +42,7 @@ use std::str::FromStr;
 use anyhow::{Context, Result};
 use sectionstore_protocol::relays::Relay;
 use sectionstore_protocol::{Name, Notices, Prefix, PublicKey, Ticket, Zone};
+use sectionstore_steward::seals::Change;
 use serde_json::json;
 
 use self::announce::Announcement;
@@ -343,7 +344,7 @@ impl NameRelays {
         let list = self.relays.iter().map(|given| words::parse("relay", given));
         let list: Vec<Relay> = list.collect::<Result<_>>()?;
         let sign = |steward: &mut Steward| {
-            steward.change_relays(|notice| {
+            steward.amend(Change::Relays, |notice| {
                 for old in notice.relays.iter().filter(|old| !list.contains(old)) {
                     note(format_args!(
                         "The relay at {} is dropped, as it is not named.",

@@ -65,7 +65,7 @@ impl Args {
             };
             self.root.amend(steward, |root| root.release = Some(release))
         };
-        self.announcement.sign(sign).await?.report(console, done)
+        self.announcement.sign_root(sign).await?.report(console, done)
     }
 
     async fn examine(&self, number: ReleaseNumber, folder: &Path) -> Result<Published> {

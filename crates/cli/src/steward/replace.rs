@@ -10,6 +10,7 @@ use sectionstore_protocol::notice::{
     Epoch, Item, List, Piece, RoleKey, StewardKey, StewardNotice, Versions,
 };
 use sectionstore_protocol::{Network, Notices, SecretKey, codec};
+use sectionstore_steward::seals::Change;
 
 use super::announce::Announcement;
 use super::census::{self, Census};
@@ -20,6 +21,7 @@ use super::kept::Kept;
 use super::ledger::{self, Issued};
 use super::rebuild;
 use super::revoke::sign_revocations;
+use super::rivals::is_roots_head;
 use super::service_keys::{CheckpointKeys, ServiceKeys};
 use super::steps::{self, Draft, Gathered, Root, RootSteps};
 use super::takedown::{Withdrawals, undelivered};
@@ -99,7 +101,8 @@ impl ReplaceKey {
         let needs_census = is_stewards
             && root.gathered().is_none()
             && (self.keep_members || ledger::is_long(dir)?);
-        let look = async |client: &Client, _: &Notices| {
+        let look = async |client: &Client, theirs: &Notices| {
+            let may_lag = !is_roots_head(client, theirs).await;
             let sections = client.scan_network().await?.sections;
             let members = sections.iter().flat_map(|section| section.members.keys());
             let found = if needs_census {
@@ -110,13 +113,13 @@ impl ReplaceKey {
             } else {
                 Default::default()
             };
-            Ok((Vec::from_iter(members.map(|address| address.0)), found))
+            Ok((Vec::from_iter(members.map(|address| address.0)), found, may_lag))
         };
-        let (mut theirs, (members, (census, adopted))) =
+        let (mut theirs, (members, (census, adopted), may_lag)) =
             self.announcement.look(&mut steward, look).await?;
         theirs.merge(&steward.network, &adopted);
         root.trust(&theirs);
-        root.overrules = steward.overrules;
+        (root.overrules, root.may_lag) = (steward.overrules, may_lag);
         steward.ensure_follows(&theirs.root_alone(), steward.overrules)?;
         if is_stewards {
             // Those may be a thief's, so they are only named.
@@ -161,7 +164,7 @@ impl ReplaceKey {
             KeyRole::Steward => ("replaced the steward's key", Notices::clone),
             KeyRole::Service => ("replaced the service's key", Notices::root_and_service),
         };
-        let signed = self.announcement.finish(steward, &theirs, given).await?;
+        let signed = self.announcement.finish(steward, &theirs, given, Some(&root)).await?;
         // `announce` may yet refuse it, and have the key replaced again in another copy.
         root.note(&signed.steward.notices, signed.nodes > 0);
         if is_stewards && !self.partial {
@@ -263,10 +266,9 @@ impl ReplaceKey {
         };
         withdrawn.extend(theirs.items(theirs.withdrawn()).filter(is_kept));
         name_next_steward(steward, root, next, &own, kept, List::new(withdrawn))?;
-        let (Steward { notices, network, key, .. }, revision) =
-            (&mut *steward, Withdrawals::revision_over(&own, theirs));
+        let revision = Withdrawals::revision_over(&own, theirs);
         if self.announcement.overrule && revision > own.steward().revision {
-            notices.amend_steward(network, &key.secret, |notice| notice.revision = revision)?;
+            steward.amend(Change::Takedown, |notice| notice.revision = revision)?;
         }
         sign_revocations(steward, Vec::from_iter(self.revoked(&own, theirs)))?;
         let [of_theirs, mut of_own] =

@@ -28,7 +28,7 @@ impl Args {
         let sign = |steward: &mut Steward| {
             self.root.amend(steward, |root| root.least_protocol = self.protocol)
         };
-        let steward = self.announcement.sign(sign).await?.steward;
+        let steward = self.announcement.sign_root(sign).await?.steward;
         console.word("ticket", &steward.ticket)?;
         note("Older programs go on working, and ask to be upgraded.");
         if steward.ticket_has_notices() {

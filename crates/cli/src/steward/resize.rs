@@ -35,7 +35,7 @@ impl Args {
             let seating = Sizes::seated(*network.params(), self.elders, self.split_at)?.noticed();
             self.root.amend(steward, |root| root.seating = seating)
         };
-        let signed = self.announcement.sign(sign).await?;
+        let signed = self.announcement.sign_root(sign).await?;
         let Steward { network, notices, .. } = &signed.steward;
         let Seating { elders, split_at } = Sizes::of(network, notices).seating;
         note(format_args!(

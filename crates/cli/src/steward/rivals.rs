@@ -78,6 +78,8 @@ struct Delivery {
 #[must_use]
 pub struct Check {
     own: Notices,
+    /// The network's notices at the last look.
+    pub before: Versions,
     /// The file that has the notice.
     file: PathBuf,
     unchecked: Unchecked,
@@ -86,6 +88,12 @@ pub struct Check {
 /// The section that all commands go by, if `client` has located it.
 pub async fn witness(client: &Client) -> Result<Option<Section>> {
     Ok(client.map().await?.section(&WITNESS).cloned())
+}
+
+/// Whether that section's quorum confirms that it has adopted no later notice of the root's than `theirs`.
+pub async fn is_roots_head(client: &Client, theirs: &Notices) -> bool {
+    let is_newest = |it: &Section| it.notices.versions().root <= theirs.versions().root;
+    client.confirmed(WITNESS).await.is_ok_and(|(it, is_confirmed)| is_confirmed && is_newest(&it))
 }
 
 impl LastLook {
@@ -112,7 +120,7 @@ impl LastLook {
             unchecked.deliveries.push(Delivery { theirs, own: own.versions(), stored, lift });
             secret::replace(&path, &codec::to_word(UNCHECKED, &unchecked))?;
         }
-        Ok(Check { own, file: file.into(), unchecked })
+        Ok(Check { own, before: self.theirs.versions(), file: file.into(), unchecked })
     }
 }
 
@@ -125,17 +133,20 @@ impl Unchecked {
         read().with_context(|| format!("cannot read {}: mend or delete it", path.display()))
     }
 
-    /// Whether one of the deliveries has replaced `adopted`, and had not seen that.
-    fn has_undone(&self, network: &Network, adopted: &Notices) -> bool {
+    /// Whether one of the deliveries has replaced `adopted`, and had not seen that. The section has adopted the `later` ones since.
+    fn has_undone(&self, network: &Network, adopted: &Notices, later: &[Notices]) -> bool {
         self.deliveries.iter().any(|Delivery { theirs, own, lift, .. }| {
             // This leaves out what a replaced key has signed.
             let adopted = Notices::newest(network, [theirs, adopted]).versions();
             let is_rival = |series: fn(Versions) -> Serial| {
-                let it = series(adopted);
-                let mut ours = self.deliveries.iter().flat_map(|any| [any.own, any.stored]);
+                let ours = self.deliveries.iter().flat_map(|any| [any.own, any.stored]).map(series);
+                let (it, is_ours) = (series(adopted), |it| ours.clone().any(|ours| ours == it));
+                // Otherwise the other copy has gone on from it, as by a seal.
+                let next = later.iter().map(|next| series(next.versions())).find(|next| *next > it);
                 series(theirs.versions()) < it
                     && it < series(*own)
-                    && ours.all(|ours| series(ours) != it)
+                    && !is_ours(it)
+                    && next.is_none_or(is_ours)
             };
             is_rival(|it| it.root) || !lift && is_rival(|it| it.steward)
         })
@@ -144,33 +155,36 @@ impl Unchecked {
 
 impl Check {
     /// Fails if the notice has been replaced, if it or an earlier one that is unchecked has replaced one
-    /// unseen, or if the section does not tell.
-    pub async fn run(self, client: &Client, patience: Patience) -> Result<()> {
+    /// unseen, or if the section does not tell. Otherwise gives the section, which has adopted it.
+    pub async fn run(self, client: &Client, patience: Patience) -> Result<Section> {
         let adoption = timeout(patience.duration(), self.adoption(client)).await;
         let Ok(section) = adoption else {
             bail!(
                 "the notice is delivered, but the first section has not confirmed it, so it may undo what \
                  another copy of the steward's folder has signed just now, or be undone by that: once that \
-                 section has a quorum, run `{} steward announce {} --ticket TICKET`",
+                 section has a quorum, run `{} steward announce {} --ticket TICKET`, or the same command again \
+                 if it has used the root key",
                 program(),
                 quoted(&self.file)
             )
         };
-        let Some(adopted) = self.adopted_until(client, &section?).await else {
+        let section = section?;
+        let Some(adopted) = self.adopted_until(client, &section).await else {
             self.close("What the first section has adopted before this notice cannot be read.")?;
             bail!(
                 "the notice is delivered, but it may have undone what another copy of the steward's folder \
                  has signed meanwhile: if one was in use, run its last command again, with --overrule if it asks"
             )
         };
-        if adopted.iter().any(|notices| self.unchecked.has_undone(client.network(), notices)) {
+        let is_undone = |(at, it)| self.unchecked.has_undone(client.network(), it, &adopted[at..]);
+        if adopted.iter().enumerate().any(is_undone) {
             self.close("Another notice is undone.")?;
             bail!(
                 "the notice is in force, but has replaced one that another copy of the steward's folder \
                  has signed meanwhile: run that copy's last command again, with --overrule if it asks"
             )
         }
-        self.forget()
+        self.forget().map(|()| section)
     }
 
     /// The section, confirmed, once it has adopted this command's notices.

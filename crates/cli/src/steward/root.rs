@@ -40,7 +40,7 @@ impl Contacts {
         let sign = |steward: &mut Steward| {
             self.root.amend(steward, |notice| notice.contacts = self.contacts)
         };
-        self.announcement.sign(sign).await?.report(console, what)?;
+        self.announcement.sign_root(sign).await?.report(console, what)?;
         note("Older tickets know only the contacts of their day, so keep one of those answering.");
         Ok(())
     }

@@ -228,7 +228,7 @@ fn describe(draft: &Draft, network: &Network) -> Result<[Vec<String>; 2]> {
     say(*cleared == old.cleared, format!("These entries are declared true: {cleared:?}."));
     say(*least_protocol == old.least_protocol, format!("It requires protocol {least_protocol}."));
     let rank = draft.next.purges_after(old);
-    say(*purges <= old.purges, format!("It outranks notices with under {}.", count(rank, "purge")));
+    say(*purges <= old.purges, format!("Its rank, which purges and seals raise, is {rank}."));
     let retired = match founding.blocks_writes() {
         true => "Nothing can be saved until the founder's key retires.".into(),
         false => {

@@ -20,7 +20,7 @@ const NEWEST: &str = "newest";
 
 pub struct Signer {
     network: Network,
-    key: SecretKey,
+    pub key: SecretKey,
     /// None if the key comes through a pipe.
     file: Option<PathBuf>,
     /// The newest notice that some folder is known to have had.
@@ -69,6 +69,18 @@ impl Signer {
             last >= signed || next == signed,
             "this does not know of the root's notice {}, the last that this key has signed. If that was delivered, \
              gather again with --ticket. If it never was, destroy it and add --overrule",
+            signed.number
+        );
+        Ok(())
+    }
+
+    /// The same for a command that no quorum has answered. Its nodes may only have missed that notice.
+    pub fn ensure_follows_last(&self, draft: &Draft) -> Result<()> {
+        let [last, signed] = [&draft.last, &self.signed].map(|it| it.versions().root);
+        ensure!(
+            last >= signed,
+            "the nodes that answer lack the root's notice {}, the last that this key has signed, and have no quorum. \
+             If it was delivered, use the folder that has it, or wait for the other nodes. If it never was, add --overrule",
             signed.number
         );
         Ok(())

@@ -78,6 +78,8 @@ pub struct Root {
     step: Step,
     /// Whether the steward has said that what the key has last signed, for another folder, was never delivered.
     pub overrules: bool,
+    /// See [`Steward::may_lag`].
+    pub may_lag: bool,
 }
 
 enum Step {
@@ -104,13 +106,19 @@ impl RootSteps {
             (_, Some(file)) => Step::Deliver(read(SIGNED, file)?),
             _ => Step::All(Signer::open(&self.key, dir, network)?.into()),
         };
-        Ok(Root { network: network.clone(), dir: dir.into(), step, overrules: false })
+        Ok(Root {
+            network: network.clone(),
+            dir: dir.into(),
+            step,
+            overrules: false,
+            may_lag: false,
+        })
     }
 
     /// Gives the `steward` the root's next notice: the last one, with `change`. The caller stores it.
     pub fn amend(&self, steward: &mut Steward, change: impl FnOnce(&mut RootNotice)) -> Result<()> {
         let mut root = self.open(&steward.dir, &steward.network)?;
-        root.overrules = steward.overrules;
+        (root.overrules, root.may_lag) = (steward.overrules, steward.may_lag);
         if steward.has_looked() {
             root.trust(&steward.notices);
         }
@@ -131,6 +139,12 @@ impl Root {
         if let Step::All(signer) = &self.step {
             signer.note(notices, is_final);
         }
+    }
+
+    /// The key, if it is at hand.
+    pub fn key(&self) -> Option<SecretKey> {
+        let Step::All(signer) = &self.step else { return None };
+        Some(signer.key.clone())
     }
 
     /// See [`Signer::trust`].
@@ -160,6 +174,9 @@ impl Root {
         if let Step::All(signer) = &self.step {
             signer.ensure_newest(&draft)?;
             signer.void_last_file(&mut draft, self.overrules)?;
+            if self.may_lag && !self.overrules {
+                signer.ensure_follows_last(&draft)?;
+            }
         }
         let (path, purges) =
             (self.dir.join(PURGES_FILE), draft.next.purges_after(draft.last.root()));

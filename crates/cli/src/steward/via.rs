@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use sectionstore_client::via::GatewayUrl;
+use sectionstore_steward::seals::Change;
 
 use super::announce::Announcement;
 use super::folder::Steward;
@@ -26,7 +27,7 @@ impl Args {
             true => "`put` writes directly.".to_owned(),
             false => format!("`put` sends its chunks through {url}."),
         };
-        let sign = |steward: &mut Steward| steward.change_settings(|it| it.put_via = url);
+        let sign = |steward: &mut Steward| steward.amend(Change::Setting, |it| it.put_via = url);
         self.announcement.sign(sign).await?.report(console, done)
     }
 }

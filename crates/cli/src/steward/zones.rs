@@ -14,6 +14,7 @@ use ipnet::IpNet;
 use sectionstore_client::text;
 use sectionstore_protocol::notice::List;
 use sectionstore_protocol::zone::Block;
+use sectionstore_steward::seals::Change;
 
 use super::announce::Announcement;
 use crate::console::{Console, count, note, quoted};
@@ -63,7 +64,7 @@ impl Args {
         let fits = zones.pieces().len() <= List::MAX_PIECES;
         ensure!(fits, "{} ranges are too many: raise --least-addresses", blocks.len());
         let signed = self.announcement.sign(|steward| {
-            steward.change_settings(|notice| notice.zones = zones)?;
+            steward.amend(Change::Setting, |notice| notice.zones = zones)?;
             steward.notices.add_pieces(&pieces);
             Ok(())
         });

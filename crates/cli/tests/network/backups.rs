@@ -1,5 +1,7 @@
 //! The steward's commands, run from an old copy of the folder.
 
+mod seals;
+
 use anyhow::Result;
 use sectionstore_lab::{Network, wait_until};
 use sectionstore_protocol::{Invite, Notices, Ticket, codec};
@@ -129,7 +131,8 @@ fn a_backup_whose_change_of_key_a_purge_has_outranked_can_replace_the_key_again(
 
     shell.run("steward replace-key steward --dir backup --overrule --yes")?;
     await_notices_of(&shell, "backup")?;
-    assert_eq!(notices_in(&shell, "backup")?.root().purges, 1);
+    let notices = notices_in(&shell, "backup")?;
+    assert_eq!(notices.items(&notices.root().purged).count(), 1);
     await_refusal(&shell, "stolen")
 }
 
@@ -137,7 +140,7 @@ fn a_backup_whose_change_of_key_a_purge_has_outranked_can_replace_the_key_again(
 fn revocations_lost() -> Result<()> {
     let (_network, shell) = backed_up()?;
     shell.script("cp -a backup second")?;
-    shell.run("steward revoke thief --yes")?;
+    shell.carries("revoke thief --yes", "steward")?;
     let revoked = |dir| notices_in(&shell, dir).map(|it| it.items(&it.steward().revoked).count());
 
     // Signed offline, until its number is the higher one.
@@ -267,37 +270,39 @@ fn two_withdrawals(shell: &Shell) -> Result<([String; 2], [String; 2])> {
 }
 
 #[cfg(target_os = "linux")]
+const SETTING: &str = "put-via http://127.0.0.1:9";
+#[cfg(target_os = "linux")]
 const REPLACED: &str = "has replaced one that another copy";
 const UNCONFIRMED: &str = "delivered, but the first section has not confirmed it";
 
 #[cfg(target_os = "linux")]
 #[test]
-fn of_two_copies_that_sign_at_once_one_says_that_a_withdrawal_is_lost() -> Result<()> {
+fn of_two_copies_that_withdraw_at_once_the_one_that_finishes_first_stays_in_force() -> Result<()> {
     let (_network, shell) = backed_up()?;
     let ([ours, theirs], links) = two_withdrawals(&shell)?;
-    let ours = format!("steward {ours}");
-    let job = sign_at_once(&shell, (&theirs, "1"), || shell.run(&ours).map(drop))?;
+    let job =
+        sign_at_once(&shell, (&theirs, "1"), || shell.run(&format!("steward {ours}")).map(drop))?;
     assert!(job.says("ended ")?.contains("ended ill"), "both have ended well");
-    assert_eq!(job.count(REPLACED), 1);
-
-    // What it advises brings back the one, and keeps the other.
-    shell.run(&format!("{ours} --overrule"))?;
+    assert_eq!(job.count("the network has a later notice"), 1);
     await_notices_of(&shell, "steward")?;
+
+    shell.run(&format!("steward {theirs} --dir backup --overrule"))?;
+    await_notices_of(&shell, "backup")?;
     links.iter().try_for_each(|link| await_takedown(&shell, link))
 }
 
 #[cfg(target_os = "linux")]
 #[test]
-fn without_a_quorum_one_of_two_copies_that_sign_at_once_says_that_a_withdrawal_is_lost()
--> Result<()> {
+fn without_a_quorum_one_of_two_copies_that_sign_at_once_says_that_a_setting_is_lost() -> Result<()>
+{
     let (network, shell) = backed_up()?;
-    let (([ours, theirs], _), nodes) = (two_withdrawals(&shell)?, network.nodes()?);
+    let (([_, theirs], _), nodes) = (two_withdrawals(&shell)?, network.nodes()?);
     let job = sign_at_once(&shell, (&format!("{theirs} --patience 5"), "1"), || {
-        shell.run(&format!("steward {ours}"))?;
+        shell.carries(SETTING, "steward")?;
         end_quorum(&network)
     })?;
     let has_failed = job.says("ended ")?.contains("ended ill");
-    assert!(has_failed, "both have ended well, and one withdrawal is lost");
+    assert!(has_failed, "both have ended well, and the setting is lost");
     assert_eq!(job.count(UNCONFIRMED), 1);
 
     // What it advises finishes the check.
@@ -309,11 +314,11 @@ fn without_a_quorum_one_of_two_copies_that_sign_at_once_says_that_a_withdrawal_i
 
 #[cfg(target_os = "linux")]
 #[test]
-fn a_copy_that_is_killed_after_its_delivery_says_at_its_next_run_that_a_withdrawal_is_lost()
+fn a_copy_that_is_killed_after_its_delivery_says_at_its_next_run_that_a_setting_is_lost()
 -> Result<()> {
     let (_network, shell) = backed_up()?;
-    let ([ours, theirs], links) = two_withdrawals(&shell)?;
-    let ours = || shell.run(&format!("steward {ours}")).map(drop);
+    let ([_, theirs], links) = two_withdrawals(&shell)?;
+    let ours = || shell.carries(SETTING, "steward");
     let job = sign_at_once(&shell, (&theirs, "1+"), ours)?;
     let delivered = await_takedown(&shell, &links[1]);
     shell.script("kill -KILL $(cat pid)")?;
@@ -329,7 +334,7 @@ fn of_two_copies_that_sign_at_once_one_says_that_a_table_of_zones_is_lost() -> R
     let (_network, shell) = backed_up()?;
     let theirs = format!("withdraw {} --yes", save(&shell, "ada")?);
     shell.write("table", "11.0.0.0/8,1\n");
-    let job = sign_at_once(&shell, (&theirs, "1"), || shell.run("steward zones table").map(drop))?;
+    let job = sign_at_once(&shell, (&theirs, "1"), || shell.carries("zones table", "steward"))?;
     assert!(job.says("ended ")?.contains("ended ill"), "both have ended well");
     assert_eq!(job.count(REPLACED), 1);
     Ok(())
@@ -396,7 +401,8 @@ fn what_a_backup_revokes_or_replaces_offline_is_in_no_ticket_or_invite_until_it_
     shell.script("cp -a backup rekeyed")?;
     let private = save(&shell, "ada")?;
     shell.run(&format!("steward withdraw {private} --yes"))?;
-    shell.run("steward replace-key service --yes")?;
+    // A seal would outrank the other copy's change of key.
+    shell.carries("replace-key service --yes", "steward")?;
     shell.write("fresh", shell.run("status --fresh-ticket")?);
     offline(&shell, "steward replace-key steward --dir rekeyed --yes")?;
     for _ in 0..3 {
@@ -413,6 +419,7 @@ fn what_a_backup_revokes_or_replaces_offline_is_in_no_ticket_or_invite_until_it_
     }
 
     // The true folder, kept offline, gets its notices into its invites by way of the network.
+    offline(&shell, "steward invite --ticket fresh")?;
     let carries_its_own = |line| {
         let invite: Invite = offline(&shell, line)?.parse()?;
         anyhow::Ok(invite.ticket.notices == notices_in(&shell, "steward")?.brief())

@@ -150,11 +150,7 @@ fn a_purge_is_checked_again_when_it_is_delivered_and_one_that_never_is_brings_no
     office.script("mv draft dropped; sectionstore steward withdraw --undo 2 --yes")?;
     staff.fails("steward purge 2 --deliver dropped", "there is no withdrawal 2");
     assert_eq!(wait_for("the record", || office.run(&innocent))?, "innocent");
-    staff.in_three_steps_with(
-        "replace-key steward",
-        "--overrule",
-        "outranks notices with under 3 purges",
-    )?;
+    staff.in_three_steps_with("replace-key steward", "--overrule", "seals raise, is 3.")?;
     let notices = staff.notices()?;
     assert_eq!((notices.root().purges, notices.items(&notices.root().purged).count()), (3, 1));
     Ok(())
@@ -488,7 +484,7 @@ fn a_signed_file_is_void_once_another_copy_has_signed_with_the_key_at_hand_or_of
             staff.fails(&line, "void it with --overrule");
             staff.office.run(&format!("{line} --overrule"))?;
         } else {
-            staff.in_three_steps_with("contacts --none", "--overrule", "under 1 purge")?;
+            staff.in_three_steps_with("contacts --none", "--overrule", "seals raise, is 1.")?;
         }
         let deliver = "steward replace-key service --dir dropped --deliver late";
         staff.office.script(&format!("env -u SECTIONSTORE_TICKET sectionstore {deliver}"))?;
@@ -579,10 +575,13 @@ fn an_old_folders_ticket_undoes_no_halt_of_a_release() -> Result<()> {
 #[test]
 fn no_long_stride_gets_into_a_ticket_before_it_is_delivered() -> Result<()> {
     let shell = founded()?;
-    for action in ["require-protocol 4", "require-protocol 5", "contacts --none"] {
+    // New contacts take the one minor step that a ticket has always carried.
+    for (action, number) in
+        [("require-protocol 4", 1), ("require-protocol 5", 1), ("contacts --none", 2)]
+    {
         shell.run(&format!("steward {action}"))?;
         let ticket: Ticket = shell.script("cat steward/ticket")?.parse()?;
-        assert_eq!(ticket.notices.versions().root.number, 1, "after {action}");
+        assert_eq!(ticket.notices.versions().root.number, number, "after {action}");
     }
     Ok(())
 }
@@ -606,13 +605,33 @@ fn the_ticket_gets_new_contacts_once_an_offline_resize_is_announced() -> Result<
 
 /// The folder is the same whether or not its first notice has been announced from another machine.
 #[test]
-#[should_panic(expected = "the ticket lacks the contact")]
 fn the_ticket_gets_new_contacts_although_an_offline_notice_was_carried_away() {
     let shell = founded().unwrap();
     shell.run("steward require-protocol 4").unwrap();
     shell.run("steward contacts 127.0.0.1:8").unwrap();
     let ticket: Ticket = shell.script("cat steward/ticket").unwrap().parse().unwrap();
     assert_eq!(ticket.notices.root().contacts, ["127.0.0.1:8"], "the ticket lacks the contact");
+}
+
+#[test]
+fn an_offline_notice_is_announced_although_nodes_have_taken_the_contacts_from_its_ticket()
+-> Result<()> {
+    let staff = Staff::new()?;
+    let (office, key) = (&staff.office, staff.safe.path("root-key"));
+    for action in ["require-protocol 4", "contacts 127.0.0.1:8", "contacts 127.0.0.1:9"] {
+        let line = format!("sectionstore steward {action} --root-key {}", key.display());
+        office.script(&format!("cp steward/ticket earlier; env -u SECTIONSTORE_TICKET {line}"))?;
+    }
+    let root = || {
+        anyhow::Ok(office.run("status --fresh-ticket")?.parse::<Ticket>()?.notices.root().clone())
+    };
+    office.run("status --ticket earlier")?;
+    wait_until("the ticket's contacts", || Ok(root()?.contacts == ["127.0.0.1:8"]))?;
+    assert_ne!(root()?.least_protocol, 4);
+    office.run("steward announce steward/notice")?;
+    wait_until("the folder's notice", || {
+        root().map(|it| it.least_protocol == 4 && it.contacts == ["127.0.0.1:9"])
+    })
 }
 
 #[test]

@@ -79,6 +79,15 @@ impl Shell {
         printed(self.bash(line))
     }
 
+    /// Has the steward's `action` sign offline in `dir`, and announces that where no key is, so that it is not sealed.
+    pub fn carries(&self, action: &str, dir: &str) -> Result<()> {
+        self.script(&format!(
+            "env -u SECTIONSTORE_TICKET sectionstore steward {action} --dir {dir}
+             mkdir -p stick; cp {dir}/notice* stick/; sectionstore steward announce stick/notice"
+        ))
+        .map(drop)
+    }
+
     /// All that a steward's command prints, if it delivers its notice. It is for a network that may be unable
     /// to confirm that, and so the command need not end well.
     pub fn delivers(&self, line: &str) -> Result<String> {

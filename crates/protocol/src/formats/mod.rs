@@ -133,7 +133,11 @@ fn notices(cast: &Cast, section: &Section) -> Notices {
         put_via: String::new(),
         revision: 0,
     };
-    notices.amend_steward_slightly(network, &steward, |notice| *notice = stewards).unwrap();
+    notices
+        .amend_steward_by(network, &steward, crate::notice::Step::Minor, |notice| {
+            *notice = stewards
+        })
+        .unwrap();
     let point = Point { authority: section.authority.id(), generation: 9, head: section.head() };
     let checkpoint = Checkpoint::new([(Prefix::ROOT, point)].into()).unwrap();
     cast.sign_checkpoint(&mut notices, &service, checkpoint.clone()).unwrap();

@@ -71,8 +71,8 @@ pub struct RootNotice {
     /// What is withdrawn until the steward's key above has signed a notice. Otherwise whoever passed this
     /// notice on without that one would lift every withdrawal. Its pieces come with that one.
     pub withdrawn: List,
-    /// How often `purged` or the retired terms have changed.
-    /// [`Notices::amend_root`](super::Notices::amend_root) counts it.
+    /// Rises whenever `purged` or the retired terms change, which [`Notices::amend_root`](super::Notices::amend_root)
+    /// sees to. The root also raises it to seal a notice, or to void one.
     pub purges: u32,
     /// What the root says of the founder's key.
     pub founding: Founding,

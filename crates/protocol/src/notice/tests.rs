@@ -16,7 +16,7 @@ fn all_three(cast: &Cast) -> Notices {
     let (network, mut notices) = (&cast.network, Notices::default());
     notices.amend_root(network, cast.root(), |n| n.contacts = vec!["a:1".into()]).unwrap();
     notices
-        .amend_steward_slightly(network, &cast.steward().secret, |n| n.relays = relays([1]))
+        .amend_steward_by(network, &cast.steward().secret, Step::Minor, |n| n.relays = relays([1]))
         .unwrap();
     notices.amend_service(network, cast.service(), |_| {}).unwrap();
     notices
@@ -272,7 +272,7 @@ fn no_run_of_slight_amendments_changes_which_of_two_copies_wins() {
     copies.sort_by_key(|copy| copy.versions().steward);
     for at in 0..2 {
         let mut old = copies[at].clone();
-        (0..100).for_each(|_| old.amend_steward_slightly(network, key, |_| {}).unwrap());
+        (0..100).for_each(|_| old.amend_steward_by(network, key, Step::Minor, |_| {}).unwrap());
         assert!(old.differs_slightly(&copies[at]) && !old.differs_slightly(&copies[at + 1]));
         assert!(old.versions().is_ahead_of(copies[at].versions()));
         assert!(!copies[at + 1].clone().merge(network, &old));

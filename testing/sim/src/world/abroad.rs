@@ -19,7 +19,12 @@ impl World {
         let zones = [Zone::labelled("0").expect("it is a label"), Zone::V6([0x3f, 0xff, 0, 1])];
         let (list, pieces) = List::new(zones.map(|zone| abroad::item(zone..=zone)));
         let (mut notices, key) = (self.notices.clone(), &self.cast.steward().secret);
-        let signed = notices.amend_steward_slightly(self.network(), key, |it| it.abroad = list);
+        let signed = notices.amend_steward_by(
+            self.network(),
+            key,
+            sectionstore_protocol::notice::Step::Minor,
+            |it| it.abroad = list,
+        );
         signed.expect("it is the steward's key");
         notices.add_pieces(&pieces);
         self.announce(&notices);

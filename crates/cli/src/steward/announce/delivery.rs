@@ -64,8 +64,7 @@ impl Delivery {
         look.witness = look.witness.or(witness);
         let check = look.commit(looker.network(), (&file, &own), stored, lift)?;
         store()?;
-        let nodes = sender.announce(own.clone()).await;
-        let nodes = ensure_newest(&own, &sender.notices().await?).and_then(|()| Ok(nodes?));
+        let nodes = send(sender, &own).await;
         Ok((nodes.context("the notice is signed, but has not taken effect")?, check))
     }
 
@@ -117,4 +116,11 @@ impl Delivery {
         let ends_theirs = self.lift || notices.steward_key(network) != theirs.steward_key(network);
         is_new(|it| it.root) || !ends_theirs && !is_roots_alone(notices) && is_new(|it| it.steward)
     }
+}
+
+/// Hands `own` to the network, and gives how many nodes have taken them. Fails if those have later ones.
+pub async fn send(client: &Client, own: &Notices) -> Result<usize> {
+    let nodes = client.announce(own.clone()).await;
+    ensure_newest(own, &client.notices().await?)?;
+    Ok(nodes?)
 }

@@ -117,9 +117,10 @@ impl Args {
             })?;
             root.sign(draft, &mut steward.notices)?;
             let signed = steward.notices.brief();
-            let check = store_and_deliver(client, steward, Notices::root_alone, || Ok(())).await?;
+            let delivered =
+                store_and_deliver(client, steward, Notices::root_alone, || Ok(())).await?;
             root.note(&signed, true);
-            check.run(client, self.patience).await?;
+            delivered.finish(client, Some(&root), self.patience).await?;
             Ok((entries.len(), !terms.is_empty()))
         };
         let (cleared, retired) = self.access.run(clear).await?;

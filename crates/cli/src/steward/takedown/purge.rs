@@ -153,9 +153,9 @@ impl Purge {
         withdrawals.bookmarked = Withdrawals::load(dir)?.bookmarked;
         // First, so that the same command can finish what a failure has left.
         let record = || withdrawals.save(dir);
-        let check = store_and_deliver(client, steward, Notices::root_alone, record).await?;
+        let delivered = store_and_deliver(client, steward, Notices::root_alone, record).await?;
         root.note(&signed, true);
-        check.run(client, self.common.patience).await?;
+        delivered.finish(client, Some(&root), self.common.patience).await?;
         note(
             "Nodes delete their copies within seconds, and those that are off when they next start.",
         );

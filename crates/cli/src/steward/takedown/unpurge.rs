@@ -129,8 +129,8 @@ async fn withdraw(
     withdrawals.sign(&mut steward, list)?;
     steward.notices.add_pieces(&pieces);
     let (signed, record) = (steward.notices.brief(), || withdrawals.save(&args.common.folder.dir));
-    let check = store_and_deliver(client, steward, Notices::clone, record).await?;
-    check.run(client, args.common.patience).await?;
+    let delivered = store_and_deliver(client, steward, Notices::clone, record).await?;
+    delivered.finish(client, None, args.common.patience).await?;
     await_all_sections(args, client, &signed).await
 }
 
@@ -155,9 +155,9 @@ async fn unlist(
     root.sign(Draft { pieces, ..draft }, &mut steward.notices)?;
     steward.undoes_purge = true;
     let signed = steward.notices.brief();
-    let check = store_and_deliver(client, steward, Notices::clone, || Ok(())).await?;
+    let delivered = store_and_deliver(client, steward, Notices::clone, || Ok(())).await?;
     root.note(&signed, true);
-    check.run(client, args.common.patience).await?;
+    delivered.finish(client, Some(&root), args.common.patience).await?;
     await_all_sections(args, client, &signed).await
 }
 

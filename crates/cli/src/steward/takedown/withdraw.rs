@@ -24,9 +24,8 @@ use super::related::Related;
 use super::withdrawals::{LOST, Withdrawal, Withdrawals};
 use super::{candidates, spares};
 use crate::console::{self, Console, count, note, program};
-use crate::steward::announce::store_and_deliver;
+use crate::steward::announce::{Delivered, store_and_deliver};
 use crate::steward::folder::Steward;
-use crate::steward::rivals::Check;
 use crate::steward::session::SharedFlags;
 use crate::steward::undos::TakeDown;
 use crate::steward::{adopt, ledger};
@@ -185,9 +184,9 @@ impl Withdraw {
         for at in (0..withdrawals.all.len()).filter(|at| self.action.again || new.contains(at)) {
             withdrawals.all[at].signed_at = Some(SystemTime::now());
         }
-        let check = self.deliver(client, steward, &withdrawals, is_behind).await?;
+        let delivered = self.deliver(client, steward, &withdrawals, is_behind).await?;
         kept.inspect(|kept| kept.forget(after.iter().copied()));
-        check.run(client, self.common.patience).await?;
+        delivered.finish(client, None, self.common.patience).await?;
         spares::bookmark(client, &self.common.folder.dir, &mut withdrawals).await?;
         let versions = Vec::from_iter(new.iter().filter_map(|at| withdrawals.all[*at].named()));
         after.extend(takedowns.all(Takedown::Purged));
@@ -220,7 +219,7 @@ impl Withdraw {
         steward: Steward,
         withdrawals: &Withdrawals,
         was_behind: bool,
-    ) -> Result<Check> {
+    ) -> Result<Delivered> {
         let dir = &self.common.folder.dir;
         let record = || match self.action.undo {
             None => withdrawals.save(dir),
@@ -232,11 +231,11 @@ impl Withdraw {
                 not_yet_undone.save(dir)
             }
         };
-        let check = store_and_deliver(client, steward, Notices::clone, record).await?;
+        let delivered = store_and_deliver(client, steward, Notices::clone, record).await?;
         if self.action.undo.is_some() {
             withdrawals.save(dir)?;
         }
-        Ok(check)
+        Ok(delivered)
     }
 
     /// The warnings for links that are to be spared, and are withdrawn already.

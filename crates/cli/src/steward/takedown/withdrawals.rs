@@ -13,6 +13,7 @@ use sectionstore_client::cover::{Cover, TakedownLine};
 use sectionstore_client::{Link, NetworkCover};
 use sectionstore_protocol::notice::List;
 use sectionstore_protocol::{Address, Notices};
+use sectionstore_steward::seals::Change;
 use sectionstore_steward::withdrawal::is_served;
 pub use sectionstore_steward::withdrawal::{LOST, UNRECORDED, Withdrawal};
 use serde::{Deserialize, Serialize};
@@ -96,11 +97,9 @@ impl Withdrawals {
 
     /// Signs the steward's notice that makes this record the newest, with the chunks that are `withdrawn`.
     pub fn sign(&mut self, steward: &mut Steward, withdrawn: List) -> Result<()> {
-        let Steward { key, network, notices, .. } = steward;
-        self.revision = self.revision.max(notices.steward().revision).saturating_add(1);
-        Ok(notices.amend_steward(network, &key.secret, |notice| {
-            (notice.withdrawn, notice.revision) = (withdrawn, self.revision)
-        })?)
+        self.revision = self.revision.max(steward.notices.steward().revision).saturating_add(1);
+        steward
+            .amend(Change::Takedown, |it| (it.withdrawn, it.revision) = (withdrawn, self.revision))
     }
 
     /// Whether an earlier release could still take records down from `dir`.

@@ -142,8 +142,8 @@ fn no_command_brings_back_the_settings_of_a_backup_that_has_outnumbered_the_netw
     ] {
         office.script("cp -a steward old")?;
         // The newest folder may be several notices ahead.
-        [other, set].into_iter().try_for_each(|action| offline(action).map(drop))?;
-        office.run("steward announce steward/notice")?;
+        offline(other)?;
+        office.carries(set, "steward")?;
         (0..3).try_for_each(|_| offline(&format!("{other} --dir old")).map(drop))?;
         staff.fails("steward announce old/notice", setting);
         staff.fails(&format!("steward {other} --dir old"), setting);
@@ -153,7 +153,8 @@ fn no_command_brings_back_the_settings_of_a_backup_that_has_outnumbered_the_netw
         assert!(said.contains("this folder's settings replace"), "{said}");
         office.script("rm -r steward; mv old steward")?;
     }
-    office.script("cp -a steward old; sectionstore steward require-protocol 5")?;
+    office.script("cp -a steward old")?;
+    office.carries("require-protocol 5", "steward")?;
     offline("resize --elders 7 --split-at 30 --dir old")?;
     staff.fails("steward announce old/notice", "(the least protocol,");
     Ok(())
@@ -241,8 +242,10 @@ fn with_old_copy() -> Result<Staff> {
 #[test]
 fn a_backup_that_has_dropped_a_file_does_not_undo_the_founders_retirement() -> Result<()> {
     let staff = with_old_copy()?;
+    // The offline key does not seal, so the backup can outrank it.
+    staff.in_three_steps("clear-alarm", "founder's key is retired")?;
     staff.office.script(
-        "sectionstore steward clear-alarm --yes; unset SECTIONSTORE_TICKET
+        "unset SECTIONSTORE_TICKET
          sectionstore steward contacts --none --dir old --gather dropped
          for it in 30 31; do sectionstore steward resize --elders 7 --split-at $it --dir old; done",
     )?;
@@ -256,9 +259,9 @@ fn a_backups_purge_brings_back_no_setting() -> Result<()> {
     staff.office.script(
         "sectionstore steward withdraw $(sectionstore put steward/ticket) --yes --dir old
          rm -r steward; cp -a old steward
-         sectionstore steward contacts 127.0.0.1:9; unset SECTIONSTORE_TICKET
-         sectionstore steward require-protocol 4 --dir old",
+         env -u SECTIONSTORE_TICKET sectionstore steward require-protocol 4 --dir old",
     )?;
+    staff.office.carries("contacts 127.0.0.1:9", "steward")?;
     staff.fails("steward purge 1 --yes --dir old", "the stable contacts");
     Ok(())
 }
@@ -267,7 +270,7 @@ fn a_backups_purge_brings_back_no_setting() -> Result<()> {
 fn a_backup_whose_first_look_fails_brings_back_no_setting() -> Result<()> {
     let staff = with_old_copy()?;
     let (office, nodes) = (&staff.office, staff.network.nodes()?);
-    office.run("steward put-via http://127.0.0.1:9")?;
+    office.carries("put-via http://127.0.0.1:9", "steward")?;
     nodes.iter().try_for_each(|node| staff.network.pause(node))?;
     // It reads its ticket once for each look.
     office.script("mkfifo pipe")?;
