@@ -21,6 +21,8 @@ pub fn with_ways_in(
         (ticket.clone(), &own.root().contacts, &own.steward().relays);
     if let Some(key) = &keys.root
         && *contacts != before.root().contacts
+        // What follows a purge that was never delivered is dropped with it.
+        && own.root().purged == ticket.root().purged
     {
         next.amend_root(network, key, |it| it.contacts = contacts.clone())?;
     }

@@ -133,8 +133,8 @@ impl Unchecked {
         read().with_context(|| format!("cannot read {}: mend or delete it", path.display()))
     }
 
-    /// Whether one of the deliveries has replaced `adopted`, and had not seen that. The section has adopted the `later` ones since.
-    fn has_undone(&self, network: &Network, adopted: &Notices, later: &[Notices]) -> bool {
+    /// Whether one of the deliveries has replaced `adopted`, and had not seen that. It is one of `all` that the section has adopted.
+    fn has_undone(&self, network: &Network, adopted: &Notices, all: &[Notices]) -> bool {
         self.deliveries.iter().any(|Delivery { theirs, own, lift, .. }| {
             // This leaves out what a replaced key has signed.
             let adopted = Notices::newest(network, [theirs, adopted]).versions();
@@ -142,7 +142,8 @@ impl Unchecked {
                 let ours = self.deliveries.iter().flat_map(|any| [any.own, any.stored]).map(series);
                 let (it, is_ours) = (series(adopted), |it| ours.clone().any(|ours| ours == it));
                 // Otherwise the other copy has gone on from it, as by a seal.
-                let next = later.iter().map(|next| series(next.versions())).find(|next| *next > it);
+                let next =
+                    all.iter().map(|any| series(any.versions())).filter(|any| *any > it).min();
                 series(theirs.versions()) < it
                     && it < series(*own)
                     && !is_ours(it)
@@ -176,8 +177,7 @@ impl Check {
                  has signed meanwhile: if one was in use, run its last command again, with --overrule if it asks"
             )
         };
-        let is_undone = |(at, it)| self.unchecked.has_undone(client.network(), it, &adopted[at..]);
-        if adopted.iter().enumerate().any(is_undone) {
+        if adopted.iter().any(|it| self.unchecked.has_undone(client.network(), it, &adopted)) {
             self.close("Another notice is undone.")?;
             bail!(
                 "the notice is in force, but has replaced one that another copy of the steward's folder \
