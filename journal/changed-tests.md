@@ -986,5 +986,5 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `revocations_lost`, `what_a_backup_revokes_or_replaces_offline_…`, `no_command_brings_back_the_settings_of_a_backup_…`, `a_backup_that_has_dropped_a_file_…`, `a_backups_purge_brings_back_no_setting`, `a_backup_whose_first_look_fails_…`, `…_a_table_of_zones_is_lost` | Each needs a backup that outnumbers the true folder's notice, which no backup can do to a sealed one. That notice is now signed offline, and delivered without its key. The demands are the same. | |
 | `of_two_copies_that_sign_at_once_one_says_that_a_withdrawal_is_lost` | No finished withdrawal is lost any more. `of_two_copies_that_withdraw_at_once_…` demands that the later command fails, and that the first stays in force. The two tests that go on without a quorum, or after a kill, now lose an offline setting, with the same demands. | |
 | `no_long_stride_gets_into_a_ticket_before_it_is_delivered` | New contacts now reach the ticket by a minor step, so it demands the number 2 after those, and still 1 after each long step. | |
-| `a_backup_that_overrules_purges_only_…`, `a_backup_that_lifts_a_later_notice_…` | Their backups outnumbered a withdrawal by signing offline, which its seals now prevent. The test raises the number itself, and demands the same. | |
+| `a_backup_that_overrules_purges_only_…`, `a_backup_that_lifts_a_later_notice_…`, `a_new_service_key_delivers_nothing_…` | Their backups outnumbered a withdrawal by signing offline, which its seals now prevent. The test raises the number itself, and demands the same. | |
 | `a_backup_whose_change_of_key_a_purge_has_outranked_…` | It demanded a count of one purge, which seals now raise. It demands the purged chunk itself. Two tests of `steward sign` expect the new wording of that count. | |

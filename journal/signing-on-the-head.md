@@ -54,7 +54,8 @@ Seals leave all of that alone, as they use number bits above 0.5.0's steps. A co
 
 ## What it costs
 
-COST
+`steward revoke` takes 3.0 to 3.3 s, where it took 1.0 to 1.5 s. That is five runs of each, in turn, against five nodes of 0.5.0 on loopback on two busy cores, with the new program unoptimised.
+On the same network, a backup's offline revocations lifted a finished one before the change, and were refused after it. A revocation that 0.5.0 had signed offline came into force with the next command, and 0.5.0's program could sign again afterwards.
 
 Each section has up to three entries for a command, where it had one. A steward's key lasts for 131,000 commands, and the next starts anew. The root's count lasts for 13,000 sealed purges, or 16,000 other commands, and after that its notices are ordered by key and number alone.
 
@@ -64,6 +65,7 @@ A backup from before any sealed command of the root's can no longer replace a ke
 
 - **That `descent.rs` and the other guards could go.** They could only if every notice were sealed. An offline key's are not, and a backup can still outnumber those, so the guards stay and the steward's code has grown.
 - **That the middle step would shield an offline folder from every failed command.** The checker found the killed seal below.
+- **That the check for rivals needed no change.** A command that had lost to another's seals reported, at its next run, that it had replaced that one's first notice. A notice now counts as replaced only if ours was adopted next.
 - **That the note would make the root's series safe in all cases.** It says only how high the key has signed, and a purge or a change of key is above that anyway.
 
 ## Earlier mends

@@ -10,6 +10,8 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use sectionstore_lab::{Network, wait_for};
+use sectionstore_protocol::notice::{Step, StewardKey};
+use sectionstore_protocol::{Notices, Ticket, codec};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -86,6 +88,20 @@ impl Shell {
              mkdir -p stick; cp {dir}/notice* stick/; sectionstore steward announce stick/notice"
         ))
         .map(drop)
+    }
+
+    /// Gives the notice in `dir` a higher number than the network's, as offline signing does if that is not sealed.
+    pub fn outnumber(&self, dir: &str) -> Result<()> {
+        let read = |file| self.script(&format!("cat {dir}/{file}"));
+        let network =
+            sectionstore_protocol::Network::new(read("ticket")?.parse::<Ticket>()?.genesis)?;
+        let key: StewardKey = codec::from_word("stewardkey", &read("key")?)?;
+        let mut notices: Notices = codec::from_word("notice", &read("notice")?)?;
+        for _ in 0..100 {
+            notices.amend_steward_by(&network, &key.secret, Step::LastSeal, |_| {})?;
+        }
+        self.write(&format!("{dir}/notice"), codec::to_word("notice", &notices));
+        Ok(())
     }
 
     /// All that a steward's command prints, if it delivers its notice. It is for a network that may be unable

@@ -59,6 +59,7 @@ fn a_new_service_key_delivers_nothing_that_its_folder_has_revoked_offline() -> R
     archive.scan("letter", 3000)?;
     shell.script("cp -aL steward old")?;
     archive.steward(&format!("withdraw {}", shell.run("put letter")?))?;
+    shell.outnumber("old")?;
     for name in ["one", "two"] {
         let revoke = format!("sectionstore steward revoke {name}.grant --yes --dir old");
         shell.script(&format!("unset SECTIONSTORE_TICKET; {revoke}"))?;

@@ -27,22 +27,6 @@ impl Archive {
     }
 }
 
-/// Gives the notice in `dir` a higher number than the network's, as offline signing does if that is not sealed.
-fn outnumber(shell: &crate::shell::Shell, dir: &str) -> Result<()> {
-    use sectionstore_protocol::notice::{Step, StewardKey};
-    use sectionstore_protocol::{Network, Notices, Ticket, codec};
-
-    let read = |file| shell.script(&format!("cat {dir}/{file}"));
-    let network = Network::new(read("ticket")?.parse::<Ticket>()?.genesis)?;
-    let key: StewardKey = codec::from_word("stewardkey", &read("key")?)?;
-    let mut notices: Notices = codec::from_word("notice", &read("notice")?)?;
-    for _ in 0..100 {
-        notices.amend_steward_by(&network, &key.secret, Step::LastSeal, |_| {})?;
-    }
-    shell.write(&format!("{dir}/notice"), codec::to_word("notice", &notices));
-    Ok(())
-}
-
 #[test]
 fn a_backup_cannot_purge_what_a_later_purge_has_spared() -> Result<()> {
     let (archive, deed) = with_a_record_that_only_its_link_shows()?;
@@ -58,7 +42,7 @@ fn a_backup_that_overrules_purges_only_once_it_has_the_later_withdrawals() -> Re
     archive.steward(&format!("withdraw --again --spare {deed}"))?;
     shell.refuses("steward purge 1 --yes --dir backup", "not signed in this folder");
 
-    outnumber(shell, "offline")?;
+    shell.outnumber("offline")?;
     shell.script(
         "unset SECTIONSTORE_TICKET
          for name in one two three; do sectionstore steward revoke $name.grant --yes --dir offline; done",
@@ -98,7 +82,7 @@ fn a_backup_that_lifts_a_later_notice_still_spares_what_that_has_spared() -> Res
         let (archive, deed) = with_a_record_that_only_its_link_shows()?;
         archive.steward(&format!("withdraw --again --spare {deed}"))?;
         if lift.contains("announce") {
-            outnumber(&archive.shell, "backup")?;
+            archive.shell.outnumber("backup")?;
         }
         archive.shell.script(lift)?;
         archive.backup_spares(&deed)?;
