@@ -32,6 +32,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [checks/0.6.0-purge.md](checks/0.6.0-purge.md) | An independent test of purges, their copies and their undo. |
 | [checks/0.6.0-desk.md](checks/0.6.0-desk.md) | An independent test of the desk, `rescue`, the library's bookmarks and nodes that move. |
 | [checks/0.6.0-keys.md](checks/0.6.0-keys.md) | An independent test of the steward's keys, revocations and re-foundings. |
+| [checks/0.6.0-seals.md](checks/0.6.0-seals.md) | An independent test of sealed notices, under kills, rivals and a thief, and beside 0.5.0. |
 | [checks/0.6.0-keys-faults.md](checks/0.6.0-keys-faults.md) | An independent test of the steward's commands under kills and full disks, of a large re-founding, and of the upgrade's steps. |
 | [last-check-0.5.0.md](last-check-0.5.0.md) | The last check of 0.5.0: scenarios, storms, the upgrade and the fixes' cost. |
 | [scripts-on-0.5.0.md](scripts-on-0.5.0.md) | The verdict of each script of 0.4.0's bugs. |

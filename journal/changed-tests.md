@@ -982,9 +982,9 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `ticket-lacks-new-contacts-after-require-protocol.py` | Deleted, as no fix is possible. `a_ticket_that_lacks_the_new_notice_is_not_said_to_spread_it` holds that the command says so. | laxer, and mended: `the_ticket_gets_new_contacts_although_an_offline_notice_was_carried_away` is expected to fail |
 | `a_signed_refounding_that_was_never_delivered_is_void_once_the_root_signs_anything_else` (expected failure) | It gave a section a whole entry, consents included, which must be obeyed however late. A file no longer has those. `a_signed_order_that_was_never_delivered_gets_no_consent_once_its_section_has_gone_on` tests that with the nodes' own answers. The simulator's helper for re-foundings now also summons each node. | as strict for a dropped file. The limit of an entry that is already complete now has no test |
 | `no_command_brings_back_the_settings_of_a_backup_that_has_outnumbered_the_network`, `a_purge_deletes_nothing_that_the_network_still_serves` | In the first, the backup signs `home` and not `relays`, which can no longer outnumber a setting. The second gives `--take-down all`. Both check what they did. | as strict |
-| `a_killed_command_in_another_folder_…`, `another_folder_that_hears_only_lagging_nodes_…`, `a_mislaid_notice_of_another_folder_…` | Three expected failures of the model, now one passing test that allows all three at once. The model is rewritten, so that notices can also arrive in the middle of a command. Its tests of the root's note have gone, as it has no note any more: those on real processes stay. | |
-| `revocations_lost`, `what_a_backup_revokes_or_replaces_offline_…`, `no_command_brings_back_the_settings_of_a_backup_…`, `a_backup_that_has_dropped_a_file_…`, `a_backups_purge_brings_back_no_setting`, `a_backup_whose_first_look_fails_…`, `…_a_table_of_zones_is_lost` | Each needs a backup that outnumbers the true folder's notice, which no backup can do to a sealed one. That notice is now signed offline, and delivered without its key. The demands are the same. | |
-| `of_two_copies_that_sign_at_once_one_says_that_a_withdrawal_is_lost` | No finished withdrawal is lost any more. `of_two_copies_that_withdraw_at_once_…` demands that the later command fails, and that the first stays in force. The two tests that go on without a quorum, or after a kill, now lose an offline setting, with the same demands. | |
-| `no_long_stride_gets_into_a_ticket_before_it_is_delivered` | New contacts now reach the ticket by a minor step, so it demands the number 2 after those, and still 1 after each long step. | |
-| `a_backup_that_overrules_purges_only_…`, `a_backup_that_lifts_a_later_notice_…`, `a_new_service_key_delivers_nothing_…` | Their backups outnumbered a withdrawal by signing offline, which its seals now prevent. The test raises the number itself, and demands the same. | |
-| `a_backup_whose_change_of_key_a_purge_has_outranked_…` | It demanded a count of one purge, which seals now raise. It demands the purged chunk itself. Two tests of `steward sign` expect the new wording of that count. | |
+| `a_killed_command_in_another_folder_…`, `another_folder_that_hears_only_lagging_nodes_…`, `a_mislaid_notice_of_another_folder_…` | Three expected failures of the model, now one passing test that allows all three at once. The model is rewritten, so that notices can also arrive in the middle of a command. Its tests of the root's note have gone, as it has no note any more: those on real processes stay. | as strict for sealed commands. Laxer for the rest, and mended: three cases that the model allows or leaves out are [expected failures](signing-on-the-head.md#what-is-still-open) again |
+| `revocations_lost`, `what_a_backup_revokes_or_replaces_offline_…`, `no_command_brings_back_the_settings_of_a_backup_…`, `a_backup_that_has_dropped_a_file_…`, `a_backups_purge_brings_back_no_setting`, `a_backup_whose_first_look_fails_…`, `…_a_table_of_zones_is_lost` | Each needs a backup that outnumbers the true folder's notice, which no backup can do to a sealed one. That notice is now signed offline, and delivered without its key. The demands are the same. | as strict: the guards meet the same rival, and new tests have the sealed case |
+| `of_two_copies_that_sign_at_once_one_says_that_a_withdrawal_is_lost` | No finished withdrawal is lost any more. `of_two_copies_that_withdraw_at_once_…` demands that the later command fails, and that the first stays in force. The two tests that go on without a quorum, or after a kill, now lose an offline setting, with the same demands. | stricter for the first. As strict for the others, as the check for rivals compares only numbers |
+| `no_long_stride_gets_into_a_ticket_before_it_is_delivered` | New contacts now reach the ticket by a minor step, so it demands the number 2 after those, and still 1 after each long step. | as strict: a long stride would give 1,000 or more |
+| `a_backup_that_overrules_purges_only_…`, `a_backup_that_lifts_a_later_notice_…`, `a_new_service_key_delivers_nothing_…` | Their backups outnumbered a withdrawal by signing offline, which its seals now prevent. The test raises the number itself, and demands the same. | as strict, though no command gives such a number any more unless the withdrawal has ended before its seals |
+| `a_backup_whose_change_of_key_a_purge_has_outranked_…` | It demanded a count of one purge, which seals now raise. It demands the purged chunk itself. Two tests of `steward sign` expect the new wording of that count. | as strict: the same ranks are demanded in other words |

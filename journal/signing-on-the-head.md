@@ -1,7 +1,7 @@
 # Sealing a notice on the network's head
 
-A command that has its key at hand signs its notice twice more, each time after a quorum has adopted the last. No other copy of the steward's folder can then undo it.
-A key that signs only once, offline, gets no such guarantee, and no rule could give it one.
+A command that has its key at hand signs its notice twice more, each time after a quorum has adopted the last. No other copy of the steward's key can then undo it.
+A key that signs only once, offline, gets no such guarantee, and the root's has a bound. Those cases are [still open](#what-is-still-open).
 
 ## The problem
 
@@ -73,20 +73,29 @@ A backup from before any sealed command of the root's can no longer replace a ke
 - **Only `relays` takes a minor step without a network.** `home`, `zones` and `put-via` took one too, so an old folder's ticket could outnumber them.
 - **The root steps above its note, if a person says so.** A notice that would not outrank the last one that the key has signed is refused. With `--overrule` it takes a higher count of purges, which voids that one. An earlier attempt did so unasked, and [undid a real purge](bugs/signed-file-outlasts-a-later-notice.md) when only a lagging node answered.
 
+## What is still open
+
+The builder took these three for limits. An independent test found that each argument covers only some rules, and made each an expected failure on real processes.
+
+**An offline notice and a killed seal.** An online command's last seal must outrank whatever an offline copy has signed meanwhile. Kill the command just after it has signed a seal, and that can undo the offline copy's next notice.
+No flag is needed: `announce` in a whole copy of an offline folder is killed, and the folder's next revocation is announced without its key.
+
+No choice of numbers mends that. Let two offline folders sign A1, A2 and B1, B2. A2 must outrank the last seal of A1, which must outrank B2, and the same holds with A and B swapped. That is a circle.
+But a seal needs a quorum anyway. So under a later protocol, nodes could take one only with the first section's proof that it has adopted it next, and a killed one would be void. That is left to try.
+
+**An offline root key, and a copy of it without the note.** A change of key or a purge outranks all lower ranks, even if its command was killed. To outrank those, each offline signature would have to raise the count of purges.
+Then a backup's dropped `contacts` would outrank an offline change of key, or tie with it, and so bring a stolen key back. That is a trade-off between two rules, and no proof. The steward's series has no such fault before the seals, as its online step is below its offline ones.
+
+**A root key that voids file after file.** Two seals outrank three undelivered purges or voidings, and a killed seal counts as two of those. Each `--gather` that is not followed by its delivery is such a voiding, even if nothing was signed.
+The builder argued that each file must outrank the last, so that their ranks have no bound. But the steward's offline steps also rise for ever, and stay below a seal. The bound comes from the 16 bits that nodes of 0.5.0 compare.
+Larger seals, or voiding by the number where no key has changed, would narrow it. A wider rank in a later protocol could end it.
+
 ## What has no fix
 
-An independent test has checked the first argument and the last. Nobody has yet checked the three between them.
+An independent test has checked both arguments.
 
 **Two copies that sign once each.** Both are shown the same head, and neither hears of the other. One notice is delivered, and the other is dropped. Swap the two fates, and the signers have seen exactly the same, so they sign the same two notices.
 Nodes order those alike in both runs, so in one of them the dropped notice wins. This covers relays or contacts that two folders name without a network.
-
-**An offline notice and a killed seal.** An online command's last notice must outrank whatever an offline copy has signed meanwhile, as that may be mislaid. Kill the command just after it has signed that notice. If the offline one is then delivered in place of what the network had, the killed one can undo it.
-`announce` refuses to replace another copy's change, so this takes `--lift`, a ticket made by hand, or an offline folder that had taken the change over.
-
-**An offline root key, and a copy of it without the note.** A change of key or a purge outranks all lower ranks at nodes of 0.5.0, and a change of key must work without a quorum. To outrank those, each offline signature would have to raise the count of purges.
-Then a backup's dropped `contacts` would outrank an offline change of key, or tie with it, and so bring a stolen key back. That trades one fault for a worse one.
-
-**A root key that voids file after file.** Each such file must outrank the last, so their ranks have no bound. A copy of the key that lacks the note must choose a finite rank, which enough of them pass. Two seals outrank three undelivered purges or voidings, and a killed seal counts as two of those. Larger seals would use up the 16 bits sooner.
 
 **Nodes take no new contacts from a folder that has not heard of its last delivery.** An offline folder is the same whether its last long step was announced from another machine, or was never delivered while another copy signed a halt. In the first case nodes take new contacts only from a notice above that step. In the second, a ticket with such a notice undoes the halt.
 The ticket's *holder* [gets them all the same](bugs/ticket-lacks-new-contacts-after-a-resize.md).

@@ -2,7 +2,7 @@
 
 **Narrowed in 0.6.0.** A dropped re-founding is [void once its section goes on](../keys-stay-put.md#a-re-founding-that-cannot-lie-in-wait), unless its holder has begun to deliver it. The root's next notice [voids a dropped file](../signing-on-the-head.md#earlier-mends) from any folder, unless the key has lost its note.
 
-An independent test has checked both exceptions. The first has no fix, as nodes cannot tell it from a slow delivery. The second is closed where the later command has the key at hand, which [seals its notice](../signing-on-the-head.md). The rest is the history.
+An independent test has checked both exceptions. The first has no fix, as nodes cannot tell it from a slow delivery. The second is narrowed, as a command with the key at hand [seals its notice](../signing-on-the-head.md). [Three cases](../signing-on-the-head.md#what-is-still-open) are open. The rest is the history.
 
 Found by a reading of the journal and the manual, at 71c9db53.
 

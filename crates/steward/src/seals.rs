@@ -8,7 +8,7 @@
 //! adopted, no notice anywhere is more than one seal above it: not a killed command's, and not one that was signed
 //! offline or for nodes that are behind. The second seal outranks them all.
 //!
-//! `testing/spec/src/notices.rs` is the model, and `journal/signing-on-the-head.md` says what no rule can do.
+//! `testing/spec/src/notices.rs` is the model, and `journal/signing-on-the-head.md` says what is left open.
 
 #[cfg(test)]
 mod tests;
@@ -20,7 +20,7 @@ use sectionstore_protocol::{Network, Notices, SecretKey};
 pub const SEALS: [Step; 2] = [Step::FirstSeal, Step::LastSeal];
 
 /// What each seal adds to the root's count of purges, which nodes compare first. A purge adds one, and so does the
-/// voiding of a file, so two seals outrank three of those that were never delivered. Beyond that, the key's note guards.
+/// voiding of a gathered file, so two seals outrank three of those that were never delivered. Beyond that, the key's note guards.
 /// Nodes compare 16 bits, which last for 13,000 sealed purges.
 const ROOTS_SEAL: u32 = 2;
 

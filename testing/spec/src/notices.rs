@@ -291,7 +291,7 @@ mod tests {
         counterexample(Rules { allows, strides: true, ..TODAY }, NOTHING_UNDONE);
     }
 
-    /// A limit. A killed command's last seal is the very notice that must outrank mislaid ones if it finishes.
+    /// An open bug. A killed command's last seal is the very notice that must outrank mislaid ones if it finishes.
     #[test]
     fn a_killed_commands_seal_can_undo_an_offline_notice_that_has_replaced_its_first() {
         counterexample(Rules { allows: one_offline, ..TODAY }, NOTHING_UNDONE);

@@ -146,7 +146,8 @@ async fn unlist(
     ensure_newest(&steward, withdrawals, &client.notices().await?, NOTHING)?;
     follow_root(client, &mut steward).await?;
     let purged = purged_so_far(&steward.notices, &Withdrawals::default())?;
-    if purged.is_disjoint(back) {
+    // An earlier run may have ended before its seals.
+    if purged.is_disjoint(back) && root.key().is_none() {
         return Ok(());
     }
     root.trust(&steward.notices);

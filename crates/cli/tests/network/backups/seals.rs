@@ -27,17 +27,23 @@ fn notices_that_a_backup_has_signed_offline_undo_no_later_revocation_or_contacts
     await_refusal(&shell, "thief")
 }
 
-/// A command stores three notices, and writes the ticket before and after it delivers each.
+/// Kills the steward's `action` as it writes the ticket in `backup` for the `when`-th time. A command stores three
+/// notices, and writes the ticket before and after it delivers each.
+#[cfg(target_os = "linux")]
+fn kill_backups(shell: &Shell, action: &str, when: u32) {
+    let inject = format!("-e trace=/^rename -e inject=/^rename:signal=KILL:when={when}");
+    let line = format!("strace -f -P $PWD/backup/ticket {inject} sectionstore steward {action}");
+    let killed = shell.script(&line);
+    assert!(killed.is_err_and(|it| it.to_string().contains("killed by SIGKILL")), "at {when}");
+}
+
 #[cfg(target_os = "linux")]
 #[test]
 fn a_backups_command_that_is_killed_at_any_of_its_notices_undoes_no_later_one() -> Result<()> {
     let (_network, shell) = backed_up()?;
     for when in 1..=6 {
         shell.script("rm -r backup; cp -aL steward backup")?;
-        let inject = format!("-e trace=/^rename -e inject=/^rename:signal=KILL:when={when}");
-        let line = "sectionstore steward revoke ben --yes --dir $PWD/backup";
-        let killed = shell.script(&format!("strace -f -P $PWD/backup/ticket {inject} {line}"));
-        assert!(killed.is_err_and(|it| it.to_string().contains("killed by SIGKILL")), "at {when}");
+        kill_backups(&shell, "revoke ben --yes --dir $PWD/backup", when);
         let url = format!("http://127.0.0.1:{when}");
         // What the killed one has delivered may reach the nodes that this asks only while it runs.
         if when % 2 == 0 {
@@ -92,4 +98,71 @@ fn without_a_quorum_the_root_key_skips_its_last_file_only_if_it_is_told_to() -> 
     assert!(says(&shell, line, "the last that this key has signed, and have no quorum"));
     assert!(says(&shell, &format!("{line} --overrule"), UNCONFIRMED));
     Ok(())
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+#[should_panic(expected = "the other copy's notice outranks the finished one")]
+fn a_killed_seal_in_a_copy_undoes_no_later_notice_of_the_offline_folder() {
+    let (_network, shell) = backed_up().unwrap();
+    offline(&shell, "steward revoke thief --yes").unwrap();
+    shell.script("rm -r backup; cp -aL steward backup").unwrap();
+    // `announce` writes the ticket only after its first delivery, so its first seal is stored by then.
+    kill_backups(&shell, "announce $PWD/backup/notice", 2);
+    shell.carries("revoke ben --yes", "steward").unwrap();
+    hand_over_backups(&shell).unwrap();
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+#[should_panic(expected = "the other copy's notice outranks the finished one")]
+fn a_killed_command_with_a_copy_of_the_root_key_undoes_no_later_signed_file() {
+    let (_network, shell) = backed_up().unwrap();
+    kill_backups(&shell, "replace-key service --yes --dir $PWD/backup", 1);
+    let steps = "sectionstore steward contacts 127.0.0.1:9 --gather draft
+                 sectionstore steward sign draft --yes
+                 sectionstore steward contacts 127.0.0.1:9 --deliver draft";
+    shell.script(steps).unwrap();
+    hand_over_backups(&shell).unwrap();
+}
+
+/// Each file that is gathered raises the rank of the folder's next notice, as it may have been signed.
+#[test]
+#[should_panic(expected = "the other copy's notice outranks the finished one")]
+fn a_copy_of_the_root_key_undoes_no_sealed_command_after_many_dropped_files() {
+    let (_network, shell) = backed_up().unwrap();
+    for _ in 0..5 {
+        offline(&shell, "steward contacts --none --dir backup --gather draft").unwrap();
+    }
+    offline(&shell, "steward contacts --none --dir backup").unwrap();
+    shell.run("steward contacts 127.0.0.1:9").unwrap();
+    hand_over_backups(&shell).unwrap();
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn an_undo_of_a_purge_that_is_killed_before_the_roots_seals_signs_them_at_its_next_run()
+-> Result<()> {
+    let (_network, shell) = backed_up()?;
+    shell.run(&format!("steward withdraw {} --yes --dir backup", save(&shell, "ada")?))?;
+    shell.run("steward purge 1 --yes --dir backup")?;
+    let rank = || notices_in(&shell, "backup").map(|it| it.root().purges);
+    let purged = rank()?;
+    // The steward's notice and its seals come first.
+    kill_backups(&shell, "purge --undo 1 --yes --dir $PWD/backup", 8);
+    assert_eq!(rank()?, purged + 1);
+    shell.run("steward purge --undo 1 --yes --dir backup")?;
+    assert_eq!(rank()?, purged + 5, "it has ended well without its seals");
+    await_notices_of(&shell, "backup")
+}
+
+#[test]
+fn an_offline_folder_goes_on_with_the_seals_that_announce_has_signed_in_its_copy() -> Result<()> {
+    let (_network, shell) = backed_up()?;
+    offline(&shell, "steward revoke thief --yes --dir backup")?;
+    let said = shell.script("cp -a backup copy; sectionstore steward announce copy/notice 2>&1")?;
+    assert!(said.contains("take `notice` and `notice.past` back"), "{said}");
+    shell.script("cp copy/notice copy/notice.past backup/")?;
+    shell.carries("revoke ben --yes", "backup")?;
+    ["thief", "ben"].into_iter().try_for_each(|grant| await_refusal(&shell, grant))
 }
