@@ -163,10 +163,8 @@ impl Check {
             bail!(
                 "the notice is delivered, but the first section has not confirmed it, so it may undo what \
                  another copy of the steward's folder has signed just now, or be undone by that: once that \
-                 section has a quorum, run `{} steward announce {} --ticket TICKET`, or the same command again \
-                 if it has used the root key",
-                program(),
-                quoted(&self.file)
+                 section has a quorum, {}",
+                how_to_finish(&self.file)
             )
         };
         let section = section?;
@@ -240,6 +238,15 @@ impl Check {
             _ => Ok(()),
         }
     }
+}
+
+/// The advice for a command that has delivered the notice in `file`, and has not got to its end.
+pub fn how_to_finish(file: &Path) -> String {
+    format!(
+        "run `{} steward announce {} --ticket TICKET`, or the same command again if it has used the root key",
+        program(),
+        quoted(file)
+    )
 }
 
 fn beside(file: &Path) -> PathBuf {

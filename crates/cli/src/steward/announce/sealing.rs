@@ -7,7 +7,7 @@ use sectionstore_steward::seals::SEALS;
 
 use super::delivery::send;
 use crate::steward::folder::{NOTICE_FILE, Steward};
-use crate::steward::rivals::{Check, LastLook, Patience};
+use crate::steward::rivals::{Check, LastLook, Patience, how_to_finish};
 use crate::steward::steps::Root;
 
 /// Notices that are stored and delivered. The caller has the folder's lock.
@@ -42,9 +42,10 @@ impl Delivered {
             let check = look.commit(network, (&file, &own), stored, lift)?;
             steward.save(&Notices::default())?;
             root.inspect(|root| root.note(&steward.notices, true));
-            send(client, &own).await.context(
-                "the notice is adopted, but not sealed against other copies of the folder (run this again)",
-            )?;
+            send(client, &own).await.with_context(|| {
+                let advice = how_to_finish(&file);
+                format!("the notice is delivered, but not sealed against other copies ({advice})")
+            })?;
             steward.save(&own)?;
             section = check.run(client, patience).await?;
         }

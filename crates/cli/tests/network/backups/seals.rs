@@ -166,3 +166,24 @@ fn an_offline_folder_goes_on_with_the_seals_that_announce_has_signed_in_its_copy
     shell.carries("revoke ben --yes", "backup")?;
     ["thief", "ben"].into_iter().try_for_each(|grant| await_refusal(&shell, grant))
 }
+
+/// The same command could not be run again, as its withdrawal is gone.
+#[cfg(target_os = "linux")]
+#[test]
+fn an_undo_whose_seal_reaches_no_node_says_that_it_is_delivered_and_how_to_finish() -> Result<()> {
+    let (network, shell) = backed_up()?;
+    shell.run(&format!("steward withdraw {} --yes --dir backup", save(&shell, "ada")?))?;
+    // Its first notice is stored before and after its delivery.
+    let nodes = network.nodes()?;
+    let kill = || nodes.iter().try_for_each(|node| network.kill(node));
+    let job = sign_at_once(&shell, ("withdraw --undo 1 --yes", "3"), kill)?;
+    assert!(job.says("ended ")?.contains("ended ill"));
+    assert_eq!(job.count("the notice is delivered, but not sealed"), 1);
+    assert_eq!(job.count("steward announce"), 1);
+
+    network.restart(&nodes)?;
+    network.settle()?;
+    shell.run("steward announce backup/notice")?;
+    assert!(notices_in(&shell, "backup")?.versions().steward.is_sealed());
+    await_notices_of(&shell, "backup")
+}
