@@ -192,6 +192,10 @@ impl Gate {
         if let Some(wait) = is_bulk.then(|| self.network.traffic_left().bulk_wait).flatten() {
             return Some(Refusal { shortage: Shortage::Allowances, is_heavy, wait });
         }
+        // A crawl that repeats itself is popular too, and its waiting requests must leave people memory and connections.
+        if Visit::current().is_popular && !(is_heavy && self.budget.is_crowded()) {
+            return None;
+        }
         let is_shared = state.usage.has_others(ticket.flow.source);
         let (ahead, wait) = (state.queue.ahead_of(rank), state.wait(rank, is_shared));
         let reads = ahead.reads + state.window.opening_reads();

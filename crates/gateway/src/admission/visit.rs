@@ -27,6 +27,8 @@ pub(crate) struct Visit {
     pub(super) source: Option<Source>,
     /// Whether it is bulk, however little its address has drawn.
     pub(super) is_marked: bool,
+    /// Whether many ask for the same just now.
+    pub(super) is_popular: bool,
     pub(super) stage: Stage,
     /// See [`Self::opening`].
     pub(super) stands_for_bytes: usize,
@@ -46,20 +48,25 @@ impl Visit {
     /// Reading ahead, indexing, and other work that nobody opens a record for.
     pub const BACKGROUND: Self = Self { is_marked: true, ..Self::OWN };
     /// What the gateway reads for all its readers, such as a name's versions and the deny list's records.
-    const OWN: Self =
-        Self { source: None, is_marked: false, stage: Stage::Body, stands_for_bytes: 0 };
+    const OWN: Self = Self {
+        source: None,
+        is_marked: false,
+        is_popular: false,
+        stage: Stage::Body,
+        stands_for_bytes: 0,
+    };
 
     pub fn of(request: &Parts) -> Self {
         let class = request.headers.get(CLASS_HEADER);
         let is_marked = class.is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"bulk"));
         let source = request.extensions.get().copied().unwrap_or(Source::of(None));
-        Self { source: Some(source), is_marked, stage: Stage::New, stands_for_bytes: 0 }
+        Self { source: Some(source), is_marked, stage: Stage::New, ..Self::OWN }
     }
 
-    /// The same, but no queue gets it refused.
+    /// If it `is_popular`, no queue gets it refused, unless its reader is heavy and the memory is crowded.
     #[must_use]
-    pub fn admitted(self) -> Self {
-        Self { stage: Stage::Admitted, ..self }
+    pub fn popular(self, is_popular: bool) -> Self {
+        Self { is_popular, ..self }
     }
 
     pub fn current() -> Self {

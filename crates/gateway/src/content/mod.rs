@@ -126,7 +126,7 @@ async fn respond(
 ) -> Result<Response, Problem> {
     let asked = (&path, request.uri.query(), request.headers.get(header::RANGE), &request.method);
     let is_popular = content.popularity.note_asked(asked);
-    let visit = if is_popular { Visit::of(&request).admitted() } else { Visit::of(&request) };
+    let visit = Visit::of(&request).popular(is_popular);
     let answer = timeout(HEADERS_WITHIN, visit.answer(content.answer(&path, &request))).await;
     let answer = answer.map_or(Err(Problem::Late), |answer| answer?);
     // A 304 can be had for a link that is made up.

@@ -160,3 +160,36 @@ async fn a_crawl_of_few_records_or_with_little_memory_does_not_pass_for_people()
         assert!(crawl.contains(&429) && crawl.iter().all(|it| [200, 429].contains(it)), "{case}");
     }
 }
+
+/// Each of the crawl's files is asked for 20 times a second, and the nodes send a small part of that.
+#[tokio::test(start_paused = true)]
+async fn a_crawl_that_repeats_itself_leaves_people_the_memory_to_fetch_records_whole() {
+    let config = Config { cache_mib: 0, buffer_mib: 256, ..Config::default() };
+    let site = Arc::new(Site::with(config, Memory::new(MIB)).await);
+    let small = join_all((0..400_u32).map(async |n| site.save(&n.to_le_bytes()).await)).await;
+    for (reader, path) in (1000..).zip(&small) {
+        assert_eq!(site.get_from(reader, path).await.status(), 200);
+    }
+    let (record, round_trip) = (random(2 * MIB), Duration::from_millis(400));
+    let path = site.save(&record).await;
+    site.memory.state().delay = round_trip;
+    let crawl = async {
+        for number in 0.. {
+            let (site, path) = (site.clone(), small[number % small.len()].clone());
+            tokio::spawn(async move { site.get_from(number % 64, &path).await.status() });
+            if number % 8 == 0 {
+                sleep(Duration::from_millis(1)).await;
+            }
+        }
+    };
+    let person = async {
+        sleep(Duration::from_secs(3)).await;
+        let asked = Instant::now();
+        assert!(body(site.get_from(100, &path).await).await == record);
+        assert_eq!(asked.elapsed(), round_trip);
+    };
+    tokio::select! {
+        () = crawl => unreachable!("it never ends"),
+        () = person => {}
+    }
+}
