@@ -192,10 +192,6 @@ impl Gate {
         if let Some(wait) = is_bulk.then(|| self.network.traffic_left().bulk_wait).flatten() {
             return Some(Refusal { shortage: Shortage::Allowances, is_heavy, wait });
         }
-        // A crawl that repeats itself is popular too, and its waiting requests must leave people memory and connections.
-        if Visit::current().is_popular && !(is_heavy && self.budget.is_crowded()) {
-            return None;
-        }
         let is_shared = state.usage.has_others(ticket.flow.source);
         let (ahead, wait) = (state.queue.ahead_of(rank), state.wait(rank, is_shared));
         let reads = ahead.reads + state.window.opening_reads();
@@ -213,6 +209,9 @@ impl Gate {
             } else {
                 return None;
             };
+        if Visit::current().is_popular && (!is_heavy || state.patience.grants_favour()) {
+            return None;
+        }
         if !is_heavy {
             state.patience.note_refused();
         }

@@ -26,6 +26,9 @@ const FLOOD_FACTOR: f64 = 1.65;
 const CHANCE: (f64, f64) = (5.0, 45.0);
 /// An overload is over once no person has been refused for this long.
 const OVER_AFTER: Duration = Duration::from_secs(2);
+/// Heavy readers' popular requests that are let in despite the queue: one in this time, and so many at once. A fast crawl
+/// of few files is all popular, and its waiting requests would take every connection and most of the memory.
+const FAVOURS: (Duration, u32) = (Duration::from_millis(10), 100);
 
 #[derive(Clone, Copy, Default)]
 struct Step {
@@ -54,12 +57,15 @@ pub(super) struct Patience {
     /// When the overload last showed.
     worn_out: Option<Instant>,
     refused: Option<Instant>,
+    /// The favours so far are those of the time until then.
+    favoured_until: Instant,
 }
 
 impl Patience {
     pub fn new() -> Self {
         let (step, flooded, standing, worn_out, refused) = Default::default();
-        Self { step, step_began: Instant::now(), flooded, standing, worn_out, refused }
+        let now = Instant::now();
+        Self { step, step_began: now, flooded, standing, worn_out, refused, favoured_until: now }
     }
 
     pub fn of(&self, lane: Lane, is_newcomer: bool, is_beside_people: bool) -> Duration {
@@ -70,6 +76,17 @@ impl Patience {
             Lane::Heavy if is_beside_people => HEAVY.0,
             Lane::Heavy => HEAVY.1,
         }
+    }
+
+    /// Whether one more of the [`FAVOURS`] can be done.
+    pub fn grants_favour(&mut self) -> bool {
+        let now = Instant::now();
+        let until = self.favoured_until.max(now) + FAVOURS.0;
+        let is_granted = until - now <= FAVOURS.0 * FAVOURS.1;
+        if is_granted {
+            self.favoured_until = until;
+        }
+        is_granted
     }
 
     pub fn is_worn_out(&self) -> bool {

@@ -63,7 +63,7 @@ impl Visit {
         Self { source: Some(source), is_marked, stage: Stage::New, ..Self::OWN }
     }
 
-    /// If it `is_popular`, no queue gets it refused, unless its reader is heavy and the memory is crowded.
+    /// If it `is_popular`, no queue gets it refused. Heavy readers get only a few such favours.
     #[must_use]
     pub fn popular(self, is_popular: bool) -> Self {
         Self { is_popular, ..self }
