@@ -12,6 +12,7 @@ use axum::http::request::Parts;
 use sectionstore_protocol::io::Source;
 
 use super::Refusal;
+use crate::processor::Behind;
 
 /// With the value `bulk`, a proxy marks a robot's request. A reader gains nothing by sending it, so anyone is believed.
 const CLASS_HEADER: &str = "sectionstore-class";
@@ -27,6 +28,10 @@ pub(crate) struct Visit {
     pub(super) source: Option<Source>,
     /// Whether it is bulk, however little its address has drawn.
     pub(super) is_marked: bool,
+    /// Whether many ask for the same just now.
+    pub(super) is_popular: bool,
+    /// See [`Behind`].
+    pub(super) is_behind: bool,
     pub(super) stage: Stage,
     /// See [`Self::opening`].
     pub(super) stands_for_bytes: usize,
@@ -46,20 +51,27 @@ impl Visit {
     /// Reading ahead, indexing, and other work that nobody opens a record for.
     pub const BACKGROUND: Self = Self { is_marked: true, ..Self::OWN };
     /// What the gateway reads for all its readers, such as a name's versions and the deny list's records.
-    const OWN: Self =
-        Self { source: None, is_marked: false, stage: Stage::Body, stands_for_bytes: 0 };
+    const OWN: Self = Self {
+        source: None,
+        is_marked: false,
+        is_popular: false,
+        is_behind: false,
+        stage: Stage::Body,
+        stands_for_bytes: 0,
+    };
 
     pub fn of(request: &Parts) -> Self {
         let class = request.headers.get(CLASS_HEADER);
         let is_marked = class.is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"bulk"));
         let source = request.extensions.get().copied().unwrap_or(Source::of(None));
-        Self { source: Some(source), is_marked, stage: Stage::New, stands_for_bytes: 0 }
+        let is_behind = request.extensions.get::<Behind>().is_some();
+        Self { source: Some(source), is_marked, is_behind, stage: Stage::New, ..Self::OWN }
     }
 
-    /// The same, but no queue gets it refused.
+    /// If it `is_popular`, no queue gets it refused. Heavy readers get only a few such favours.
     #[must_use]
-    pub fn admitted(self) -> Self {
-        Self { stage: Stage::Admitted, ..self }
+    pub fn popular(self, is_popular: bool) -> Self {
+        Self { is_popular, ..self }
     }
 
     pub fn current() -> Self {
