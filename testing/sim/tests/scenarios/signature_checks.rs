@@ -178,7 +178,7 @@ fn forge_a_grant_for_reading() {
     let (network, steward) = (world.network(), world.cast().steward());
     let forger = StewardKey { secret: key("forger", 0), issuer: steward.issuer };
     let issue = |by| Grant::issue_for_reading(network, by, key("gateway", 0));
-    assert!(issue(&steward).is_genuine(network) && !issue(&forger).is_genuine(network));
+    assert!(issue(steward).is_genuine(network) && !issue(&forger).is_genuine(network));
 }
 
 /// The thief of a revoked grant hands a chunk over, as a node of another section would.
