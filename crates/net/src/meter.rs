@@ -148,10 +148,20 @@ impl Meter {
 
     /// The node has answered a stranger with so many bytes, which are no chunk, and has `stored` so
     /// many of its. Neither is rubbish, as far as the source's share goes.
-    pub(crate) fn served(&self, source: Source, answer: u64, stored: Option<u64>) {
+    pub(crate) fn served(
+        &self,
+        source: Source,
+        answer: u64,
+        stored: Option<u64>,
+        is_gateway: bool,
+    ) {
         self.quietly(|allowance| {
             stored.into_iter().for_each(|bytes| allowance.accept(source, bytes));
-            allowance.answer(source, answer);
+            if is_gateway {
+                allowance.answer_gateway(source, answer);
+            } else {
+                allowance.answer(source, answer);
+            }
         });
     }
 

@@ -296,7 +296,8 @@ impl Caller {
         }
         let stored = upload.filter(|_| is_stored(&reply.response));
         let frame = Frame::new(protocol, priority, reply);
-        meter.served(self.conn.origin.source(), frame.header.len() as u64, stored);
+        let is_gateway = self.is_live(&self.conn.read_grant);
+        meter.served(self.conn.origin.source(), frame.header.len() as u64, stored, is_gateway);
         frame
     }
 

@@ -312,6 +312,21 @@ fn a_busy_day_of_tiny_reads_and_misses_does_not_shut_a_gateway_out() {
 }
 
 #[test]
+fn asking_after_busy_names_shuts_no_gateway_out_whose_share_a_crawl_has_taken() {
+    let is_shut_out = |answer: fn(&mut Allowance, Source, u64)| {
+        let (mut home, bulk) = (Home::new(0), gateway(1, Class::Bulk));
+        home.crawl(&[bulk]);
+        // An hour of twenty names, each every two seconds.
+        for _ in 0..36_000 {
+            answer(&mut home.allowance, bulk.source, 3000);
+            home.allowance.count(Some(bulk.source), 3400);
+        }
+        home.allowance.shuts_out(bulk.source)
+    };
+    assert!(is_shut_out(Allowance::answer) && !is_shut_out(Allowance::answer_gateway));
+}
+
+#[test]
 fn a_refusal_says_what_is_left_and_when_there_is_more() {
     // In the second, readers have nothing more until the month ends.
     for (used, hours, month_percent) in [(0, 1, 99), (230 * GB, 100, 22)] {

@@ -55,15 +55,23 @@ impl Allowance {
                 || reader.may_borrow() && self.lend(source, bytes));
         if is_given {
             self.month.served += bytes - CALL_BYTES;
-        } else if !self.promise(source, CALL_BYTES, self.remains_for_work()) && reader.may_borrow()
-        {
-            // As rubbish, a busy day's "not here" would have the gateway shut out.
-            self.lend(source, CALL_BYTES);
+        } else if reader.may_borrow() {
+            self.answer_gateway(source, 0);
+        } else {
+            self.answer(source, 0);
         }
         // "Not here" is of more use to a reader than a refusal.
         let is_refused = chunk_bytes.is_some() && !is_given;
         let response = if is_refused { Response::Refused(self.refusal()) } else { response };
         if reader.class.is_some() { response.with_left(self.left(reader)) } else { response }
+    }
+
+    /// Like [`Self::answer`], to a gateway with a live grant, which borrows what its share lacks. As rubbish, a busy
+    /// day's "not here" and the versions of its names would have it shut out.
+    pub fn answer_gateway(&mut self, source: Source, bytes: u64) {
+        if !self.promise(source, bytes + CALL_BYTES, self.remains_for_work()) {
+            self.lend(source, bytes + CALL_BYTES);
+        }
     }
 
     /// Tells a stranger whose share is gone when there will be more.
