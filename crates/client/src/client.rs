@@ -194,13 +194,20 @@ impl Client {
         .await
     }
 
-    /// In a network of up to 1,024 members, begins to connect to all that are on the map. Reads then wait for no
-    /// handshake, and for no node that was already dead. Calling this once a minute keeps the connections open.
-    pub async fn greet(&self) -> Result<(), Error> {
-        self.look(|driver| driver.machine.greet(driver.now())).await
+    /// Begins to connect to the homes on the map that have no connection, and keeps all of their connections open
+    /// from now on. Reads then wait for no handshake, and for no node that was already dead. A long-lived reader
+    /// calls this every few seconds. It gives how many homes are connected, and how many there are.
+    pub async fn greet(&self) -> Result<(usize, usize), Error> {
+        self.look(|driver| {
+            let homes = driver.machine.homes();
+            let connected = driver.endpoints.keep(&homes);
+            driver.machine.greet(driver.now(), &connected);
+            (connected.len(), homes.len())
+        })
+        .await
     }
 
-    /// Whether some who are being greeted have yet to answer or fail.
+    /// Whether some who are being greeted have yet to answer or fail, and that takes only seconds more.
     pub async fn is_greeting(&self) -> Result<bool, Error> {
         self.look(|driver| driver.machine.is_greeting()).await
     }

@@ -4,6 +4,7 @@
 //! in larger batches than many, and so cost less. A client therefore begins with few, and adds one whenever they
 //! are busy. The new one takes an equal part of the nodes from each other, and dials those anew.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::{join_all, select_all};
@@ -87,6 +88,14 @@ impl Endpoints {
     /// Whether some node has said that it no longer speaks our protocol.
     pub fn were_refused(&self) -> bool {
         self.all.iter().any(|transport| transport.stats().newer_peers > 0)
+    }
+
+    /// [`Transport::keep`], with each node at the one that calls it.
+    pub fn keep(&self, nodes: &BTreeSet<PublicKey>) -> BTreeSet<PublicKey> {
+        let mut parts = vec![Vec::new(); self.all.len()];
+        nodes.iter().for_each(|node| parts[place(node, self.all.len())].push(*node));
+        let kept = self.all.iter().zip(parts);
+        kept.flat_map(|(transport, part)| transport.keep(BTreeSet::from_iter(part))).collect()
     }
 
     pub fn execute(&mut self, op: NetOp) {

@@ -43,6 +43,7 @@ mod token;
 mod troubles;
 mod upload;
 mod waits;
+mod warm;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -102,6 +103,7 @@ pub async fn serve(
         never = shared.search.keep_current(shared.read_ahead.is_some()) => Ok(never),
         never = notes::keep_sending(&client, config.uploads.as_ref()) => Ok(never),
         closed = keep_map_warm(&client, &shared, &greeted) => closed,
+        closed = warm::keep_connected(&client, &shared.metrics) => closed,
         closed = reach::keep_saving_speeds(&client) => closed,
         closed = notices => closed,
         closed = shared.names.follow() => closed,

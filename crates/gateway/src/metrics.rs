@@ -42,6 +42,8 @@ pub(crate) struct Metrics {
     pub disk_bytes: Gauge,
     pub read_ahead_bytes: Counter,
     pub read_ahead_used_bytes: Counter,
+    pub homes_connected: Gauge,
+    pub homes_unconnected: Gauge,
     pub deny_mistakes: Gauge,
     pub recent_reads: RecentWaits,
     reads: Histogram,
@@ -79,6 +81,8 @@ impl Metrics {
             disk_bytes: add(r, "disk_cache_bytes", "Bytes in the cache on disk"),
             read_ahead_bytes: add(r, "read_ahead_bytes", "Bytes fetched before anyone asked"),
             read_ahead_used_bytes: add(r, "read_ahead_used_bytes", "Those that readers then took"),
+            homes_connected: add(r, "homes_connected", "Homes with an open connection"),
+            homes_unconnected: add(r, "homes_unconnected", "Homes that a read would have to dial"),
             deny_mistakes: add(
                 r,
                 "deny_list_mistakes",

@@ -204,6 +204,12 @@ impl Transport {
         self.shared.peers.set_newcomers(keys);
     }
 
+    /// Names the nodes whose connections are never closed for being unused, and gives those of them that
+    /// have one now. It dials nobody.
+    pub fn keep(&self, nodes: BTreeSet<PublicKey>) -> BTreeSet<PublicKey> {
+        self.shared.peers.keep(nodes)
+    }
+
     /// Starts `op`. It never waits.
     pub fn execute(&mut self, op: NetOp) {
         match op {

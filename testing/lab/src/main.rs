@@ -167,7 +167,7 @@ fn main() -> Result<()> {
         #[cfg(target_os = "linux")]
         Command::Overlay(overlay) => overlay.run(),
         #[cfg(target_os = "linux")]
-        Command::Routers(_) | Command::Figure(Figure::Events(_))
+        Command::Routers(_) | Command::Figure(Figure::Events(_) | Figure::Connections(_))
             if env::var_os(ISOLATED).is_none() =>
         {
             isolate()

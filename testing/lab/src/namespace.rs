@@ -110,6 +110,12 @@ impl Namespace {
         Ok(host)
     }
 
+    /// From now on this router forgets a flow of UDP that has been silent for so many `seconds`.
+    pub fn forget_holes_after(&self, seconds: u32) -> Result<()> {
+        let setting = "/proc/sys/net/netfilter/nf_conntrack_udp_timeout";
+        self.set(&format!("echo {seconds} > {setting}; echo {seconds} > {setting}_stream"))
+    }
+
     /// From now on this router passes on nothing but TCP, as in many offices.
     pub fn block_udp(&self) -> Result<()> {
         self.set("nft insert rule ip home pass meta l4proto udp drop")

@@ -3,6 +3,8 @@
 //! The members of a node's section are kept apart from everyone else: they have their own room
 //! and their own queue to the machine, and their connections are never evicted. So strangers,
 //! however many, can only crowd out strangers; and among those, the greediest source goes first.
+//! Where sources have equally many connections, the one longest unused goes. So a gateway that only stays
+//! connected yields its place to anyone who has something to ask.
 //!
 //! Each peer has a [`session`], which holds its connections ([`conn`]). Our handshakes take turns in
 //! the [`dialler`], and others' must pass the [`handshake_limiter`]. A peer's messages count against
@@ -48,6 +50,8 @@ pub struct Queues {
 pub struct Peers {
     member_keys: Mutex<BTreeSet<PublicKey>>,
     newcomer_keys: Mutex<BTreeSet<PublicKey>>,
+    /// Those to whom a client stays connected.
+    kept_keys: Mutex<BTreeSet<PublicKey>>,
     members: PeerGroup,
     strangers: PeerGroup,
     /// For the uploads of strangers who have shown a [pass](crate::pass).
@@ -59,10 +63,19 @@ impl Peers {
     pub fn new(max_message_bytes: usize) -> (Self, Queues) {
         let (members, from_members) = PeerGroup::new(MEMBERS_QUOTA, max_message_bytes);
         let (strangers, from_strangers) = PeerGroup::new(STRANGERS_QUOTA, max_message_bytes);
-        let (member_keys, newcomer_keys, sessions) = Default::default();
+        let (member_keys, newcomer_keys, kept_keys, sessions) = Default::default();
         let queues = Queues { members: from_members, strangers: from_strangers };
         let publishers = Reserve::new(PUBLISHERS_QUOTA * max_message_bytes);
-        (Self { member_keys, newcomer_keys, members, strangers, publishers, sessions }, queues)
+        let peers = Self {
+            member_keys,
+            newcomer_keys,
+            kept_keys,
+            members,
+            strangers,
+            publishers,
+            sessions,
+        };
+        (peers, queues)
     }
 
     pub fn session(&self, key: PublicKey) -> Arc<Session> {
@@ -86,6 +99,20 @@ impl Peers {
 
     pub fn set_newcomers(&self, keys: BTreeSet<PublicKey>) {
         *lock(&self.newcomer_keys) = keys;
+    }
+
+    /// See [`Transport::keep`](crate::Transport::keep).
+    pub fn keep(&self, keys: BTreeSet<PublicKey>) -> BTreeSet<PublicKey> {
+        let session = |key: &PublicKey| lock(&self.sessions).get(key)?.upgrade();
+        let connected = keys.iter().filter_map(session).filter(|it| it.is_connected());
+        let connected = connected.map(|session| session.key).collect();
+        *lock(&self.kept_keys) = keys;
+        connected
+    }
+
+    /// Whether `conn` stays open although it is unused. Of several to one peer, only the one that calls take does.
+    pub fn is_kept(&self, session: &Session, conn: &Arc<Conn>) -> bool {
+        lock(&self.kept_keys).contains(&session.key) && session.prefers(conn)
     }
 
     /// Gives a stranger's `conn` a wide window, if need be in place of one that is idle, or whose

@@ -63,6 +63,16 @@ impl Session {
         self.state.borrow().conns.clone()
     }
 
+    /// Whether a call would find an open connection.
+    pub fn is_connected(&self) -> bool {
+        self.state.borrow().best(None).is_some()
+    }
+
+    /// Whether it would take this one.
+    pub fn prefers(&self, conn: &Arc<Conn>) -> bool {
+        self.state.borrow().best(None).is_some_and(|best| Arc::ptr_eq(&best, conn))
+    }
+
     /// Whether some message waits for a dial.
     pub fn is_awaited(&self) -> bool {
         self.state.receiver_count() > 0

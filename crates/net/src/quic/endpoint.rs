@@ -44,9 +44,15 @@ pub const EAGER_RTT: Duration = Duration::from_millis(100);
 /// repeats its probe after a tenth of this. Each repeat that is too early costs four packets, one of
 /// them full. The callee loses little by waiting, as the caller repeats what a handshake has lost.
 const CALLEE_RTT: Duration = Duration::from_secs(1);
-/// The callee sends a keep-alive after 5 s of silence, and iroh allows no more. The caller's is early
+/// A connection on which nothing has arrived for this long is dead. If both ends offer more than the 30 s
+/// of protocol 5, our copy of noq also keeps it *quiet*: with no stream open, the caller alone sends a
+/// keep-alive, every 25 s, and only on the path in use. See vendor/README.md.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(35);
+/// Otherwise the callee sends a keep-alive after 5 s of silence. The caller's is early
 /// enough to arrive before that, or the two would cross and both be acknowledged.
-const CALLER_KEEP_ALIVE: Duration = Duration::from_millis(4600);
+pub const CALLER_KEEP_ALIVE: Duration = Duration::from_millis(4600);
+/// Between searches for a larger packet. Where none fits, a search costs as much as a quarter of an hour's keep-alives.
+pub const MTU_SEARCH_EVERY: Duration = Duration::from_secs(6 * 3600);
 
 /// Just over half the way from QUIC's least packet to Ethernet's. So a connection tries 1,452 bytes
 /// at once, and then 1,325. The usual search in four steps was half of a short one's bytes.
@@ -134,10 +140,11 @@ fn quic(config: &Config, estimator: &Arc<UplinkEstimator>) -> QuicTransportConfi
         PartyRole::Client => (CLIENT_WINDOW, 0, 0),
     };
     let mut probes = MtuDiscoveryConfig::default();
-    probes.minimum_change(MTU_STEP);
+    probes.minimum_change(MTU_STEP).interval(MTU_SEARCH_EVERY);
     QuicTransportConfig::builder()
         .congestion_controller_factory(Arc::new(congestion::Factory(estimator.clone())))
         .mtu_discovery_config(Some(probes))
+        .max_idle_timeout(IDLE_TIMEOUT.try_into().ok())
         .max_concurrent_bidi_streams(calls.into())
         .max_concurrent_uni_streams(notes.into())
         .stream_receive_window(stream_window(config).into())

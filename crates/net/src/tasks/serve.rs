@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use iroh::endpoint::Connection;
 use sectionstore_protocol::PublicKey;
-use tokio::time::sleep_until;
+use tokio::time::{sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use super::inbound;
@@ -29,9 +29,6 @@ const CLIENT_LINGER: Duration = Duration::from_secs(300);
 const GLANCE_LINGER: Duration = Duration::from_secs(4);
 /// During a [scan of the network](crate::Scanning), which makes a thousand connections a second.
 const SCAN_LINGER: Duration = Duration::from_secs(1);
-/// How long an unused connection that a peer has dialled is kept. Closing is the dialler's job, so
-/// this is only for one that never does it.
-const ACCEPTED_LINGER: Duration = Duration::from_secs(600);
 
 /// Adds a new connection to its peer's session, and serves it in the background.
 pub fn adopt(
@@ -67,24 +64,30 @@ pub fn adopt(
     shared.scope.spawn(serve(shared.clone(), session, conn));
 }
 
-/// Serves `conn` until it closes, and closes it once it is unused.
+/// Serves `conn` until it closes, and closes it once it is unused. That is the dialler's job: a node
+/// closes what others have dialled only to [make way](crate::peers::Peers::make_way).
 async fn serve(shared: Arc<Shared>, session: Arc<Session>, conn: Arc<Conn>) {
     let dialled = conn.connection.side().is_client();
     let linger = || match (session.is_worth_keeping.load(Relaxed), shared.config.role) {
-        _ if !dialled => ACCEPTED_LINGER,
         (true, PartyRole::Node) => NODE_LINGER,
         (true, PartyRole::Client) => CLIENT_LINGER,
         (false, _) if shared.config.scanning.is_on() => SCAN_LINGER,
         (false, _) => GLANCE_LINGER,
     };
     let unused = async {
-        while conn.used_at().elapsed() < linger() {
-            sleep_until(conn.used_at() + linger()).await;
+        loop {
+            if conn.used_at().elapsed() < linger() {
+                sleep_until(conn.used_at() + linger()).await;
+            } else if shared.peers.is_kept(&session, &conn) {
+                sleep(CLIENT_LINGER).await;
+            } else {
+                break;
+            }
         }
     };
     tokio::select! {
         () = inbound::serve(&shared, &session, &conn) => {}
-        () = unused => conn.close("unused"),
+        () = unused, if dialled => conn.close("unused"),
         () = conn.retire() => {}
         never = conn.tail.follow(&conn.connection) => match never {},
     }

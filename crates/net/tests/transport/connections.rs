@@ -1,5 +1,6 @@
 //! How connections begin, are shared, and are replaced.
 
+use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 
 use sectionstore_net::{Config, Transport};
@@ -116,4 +117,18 @@ async fn a_client_keeps_a_connection_that_it_has_read_from_and_not_one_for_a_gla
     until(|| client.transport.stats().connections == 1).await;
     client.call(&holder, read(1)).await.unwrap();
     assert_eq!(client.transport.stats().dials, 2);
+}
+
+#[tokio::test]
+async fn a_kept_connection_outlasts_others_and_its_end_is_reported() {
+    let (mut kept, other) = (Party::node(1).await, Party::node(2).await.serve());
+    let (mut client, peer) = (Party::client(&other).await, kept.peer.clone());
+    let (keys, glance) = (BTreeSet::from([peer.key]), Request::Custody(custody::Request::Stock));
+    assert!(client.transport.keep(keys.clone()).is_empty(), "keeping dials nobody");
+    kept.serve_during(client.call(&peer, glance.clone())).await.unwrap();
+    client.call(&other, glance).await.unwrap();
+    until(|| client.transport.stats().connections == 1).await;
+    assert_eq!(client.transport.keep(keys.clone()), keys);
+    kept.transport.close().await;
+    until(|| client.transport.keep(keys.clone()).is_empty()).await;
 }

@@ -31,15 +31,30 @@ pub fn server_config() -> ServerConfig {
     config
 }
 
-struct End {
+pub struct End {
     endpoint: Endpoint,
-    connection: Option<(ConnectionHandle, Connection)>,
-    peer: FourTuple,
+    pub connection: Option<(ConnectionHandle, Connection)>,
+    pub peer: FourTuple,
 }
 
 impl End {
+    /// A caller that dials at `start`, and its node, with these settings.
+    pub fn pair(start: Instant, [of_caller, of_node]: [Arc<TransportConfig>; 2]) -> [Self; 2] {
+        let [near, far] = [1, 2].map(|host| SocketAddr::from(([127, 0, 0, host], 4000)));
+        let tls = credulous().with_no_client_auth();
+        let mut config = ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).unwrap()));
+        config.transport_config(of_caller);
+        let mut endpoint = Endpoint::new(Arc::default(), None, false);
+        let connection = endpoint.connect(start, config, far, "node.invalid").ok();
+        let caller = Self { endpoint, connection, peer: FourTuple::from_remote(far) };
+        let mut config = server_config();
+        config.transport_config(of_node);
+        let endpoint = Endpoint::new(Arc::default(), Some(config.into()), false);
+        [caller, Self { endpoint, connection: None, peer: FourTuple::from_remote(near) }]
+    }
+
     /// Its next packet, and whether that confirms the handshake.
-    fn send(&mut self, now: Instant) -> Option<(Vec<u8>, bool)> {
+    pub fn send(&mut self, now: Instant) -> Option<(Vec<u8>, bool)> {
         let (handle, connection) = self.connection.as_mut()?;
         connection.handle_timeout(now);
         let (before, mut packet) = (connection.stats().frame_tx.handshake_done, Vec::new());
@@ -52,7 +67,7 @@ impl End {
         sent.map(|_| (packet, connection.stats().frame_tx.handshake_done > before))
     }
 
-    fn receive(&mut self, now: Instant, packet: &[u8]) {
+    pub fn receive(&mut self, now: Instant, packet: &[u8]) {
         let reply = &mut Vec::new();
         match (
             self.endpoint.handle(now, self.peer, None, packet.into(), reply),
@@ -71,15 +86,8 @@ impl End {
 
 #[test]
 fn a_confirmation_that_comes_after_the_first_path_has_gone_aborts_nothing() {
-    let [near, far] = [1, 2].map(|host| SocketAddr::from(([127, 0, 0, host], 4000)));
-    let tls = credulous().with_no_client_auth();
-    let mut config = ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).unwrap()));
-    config.transport_config(transport());
-    let (start, mut endpoint) = (Instant::now(), Endpoint::new(Arc::default(), None, false));
-    let connection = endpoint.connect(start, config, far, "node.invalid").ok();
-    let mut caller = End { endpoint, connection, peer: FourTuple::from_remote(far) };
-    let endpoint = Endpoint::new(Arc::default(), Some(server_config().into()), false);
-    let mut node = End { endpoint, connection: None, peer: FourTuple::from_remote(near) };
+    let start = Instant::now();
+    let [mut caller, mut node] = End::pair(start, [transport(), transport()]);
     let (mut has_second_path, mut has_gone) = (false, false);
     for now in (0..2000).map(|step| start + step * Duration::from_millis(10)) {
         while let Some((packet, _)) = caller.send(now) {

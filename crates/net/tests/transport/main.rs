@@ -16,5 +16,6 @@ mod limits;
 mod lists;
 mod long_tokens;
 mod party;
+mod quiet;
 mod relays;
 mod versions;

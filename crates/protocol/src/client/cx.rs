@@ -8,6 +8,7 @@ use std::time::Duration;
 use super::allowances::Allowances;
 use super::confirm::Rounds;
 use super::credit::Credits;
+use super::greetings::Greetings;
 use super::outcome::{OpId, Stats};
 use super::probes::Probes;
 use super::proof::Confirmed;
@@ -54,6 +55,7 @@ pub(super) struct Shared {
     pub speeds: Speeds,
     pub allowances: Allowances,
     pub probes: Probes,
+    pub greetings: Greetings,
     pub stragglers: Stragglers,
     pub credits: Credits,
     pub nonces: Nonces,
@@ -88,6 +90,7 @@ impl Shared {
             speeds: Speeds::default(),
             allowances: Allowances::default(),
             probes: Probes::default(),
+            greetings: Greetings::default(),
             stragglers: Stragglers::default(),
             credits: Credits::default(),
             rng: nonces.rng(),

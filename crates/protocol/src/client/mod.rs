@@ -12,6 +12,7 @@ mod credit;
 mod cx;
 mod delay;
 mod delegated;
+mod greetings;
 mod holder;
 mod link;
 mod op;
@@ -54,7 +55,7 @@ use crate::lookup::{Directions, Resolver};
 use crate::map::{Correction, Map, tiles};
 use crate::names::StampedVersion;
 use crate::wire::Class;
-use crate::{Address, Hash, Network, Notices, Prefix, Ticket, Time};
+use crate::{Address, Hash, Network, Notices, Prefix, PublicKey, Ticket, Time};
 
 /// What a client keeps between runs. One from another network is ignored.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -284,16 +285,21 @@ impl Client {
         }
     }
 
-    /// In a network of up to about a thousand members, connects to each that is on the map, so that no read waits for a
-    /// handshake or for a dead node. Calling this once a minute keeps those connections open.
-    pub fn greet(&mut self, now: Time) {
-        self.shared.now = now;
-        self.shared.greet();
+    /// The nodes that a long-lived reader should stay connected to.
+    pub fn homes(&self) -> BTreeSet<PublicKey> {
+        self.shared.homes().collect()
     }
 
-    /// Whether some who are being greeted have yet to answer or fail.
+    /// Connects to those of the [`Self::homes`] that are not `connected`, at a bounded pace. A driver that
+    /// keeps those connections open calls this every few seconds.
+    pub fn greet(&mut self, now: Time, connected: &BTreeSet<PublicKey>) {
+        self.shared.now = now;
+        self.shared.greet(connected);
+    }
+
+    /// Whether some who are being greeted have yet to answer or fail, and that takes only seconds more.
     pub fn is_greeting(&self) -> bool {
-        self.shared.probes.is_greeting()
+        self.shared.probes.is_greeting() && !self.shared.greetings.are_many()
     }
 
     /// How long replies have lately waited for this client's own link or processor.

@@ -1,14 +1,12 @@
 //! Pings that no operation waits for.
 //!
 //! A *probe* finds out whether a silent node is back. It is sent when a read passes that node by, and ever more
-//! seldom while the node stays silent. A *greeting* opens a connection before any read needs it, and measures
-//! the round trip.
+//! seldom while the node stays silent. A [greeting](super::greetings) opens a connection before any read needs it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::cx::Shared;
-use super::speeds::CONNECTED;
 use crate::io::{CallId, Part};
 use crate::wire::Request;
 use crate::{PublicKey, Time};
@@ -17,11 +15,6 @@ use crate::{PublicKey, Time};
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// A quarter of the dials that a transport has under way. In a blackout, reads need the rest.
 const PROBES_AT_ONCE: usize = 32;
-/// These leave reads a quarter of the dials, and greet a thousand homes in two seconds.
-const GREETINGS_AT_ONCE: usize = 96;
-/// A connection takes 130 KiB. In a larger network nobody is greeted, as a read is as slow as the one
-/// source that it must dial.
-const MOST_GREETED: usize = 1024;
 
 #[derive(Debug)]
 struct Ping {
@@ -34,12 +27,19 @@ struct Ping {
 #[derive(Debug, Default)]
 pub(super) struct Probes {
     pings: BTreeMap<CallId, Ping>,
-    to_greet: Vec<PublicKey>,
 }
 
 impl Probes {
     pub fn awaits(&self, id: CallId) -> bool {
         self.pings.contains_key(&id)
+    }
+
+    pub fn count(&self) -> usize {
+        self.pings.len()
+    }
+
+    pub fn is_pinging(&self, key: &PublicKey) -> bool {
+        self.pings.values().any(|ping| ping.to == *key)
     }
 
     pub fn is_greeting(&self) -> bool {
@@ -53,25 +53,10 @@ impl Shared {
         let pings = &self.probes.pings;
         if self.speeds.is_due_a_probe(self.now, &key)
             && pings.values().filter(|ping| !ping.is_greeting).count() < PROBES_AT_ONCE
-            && pings.values().all(|ping| ping.to != key)
+            && !self.probes.is_pinging(&key)
         {
             self.ping(key, false);
         }
-    }
-
-    /// Greets the members that have no connection, or one that will soon be closed as unused.
-    pub fn greet(&mut self) {
-        let anchors = self.resolver.map().anchors().values();
-        let members = anchors.flat_map(|it| &it.last_seen).flat_map(|it| it.members.values());
-        if self.probes.is_greeting() || members.clone().nth(MOST_GREETED).is_some() {
-            return;
-        }
-        let contacts = members.filter_map(|member| self.resolver.book().get(&member.key));
-        let direct = contacts.filter(|it| !it.peer.reach.is_relayed()).map(|it| it.peer.key);
-        let soon = self.now + CONNECTED / 3;
-        self.probes.to_greet = direct.filter(|key| !self.speeds.is_connected(soon, key)).collect();
-        self.speeds.sweep(self.now);
-        self.greet_more();
     }
 
     pub fn end_probe(&mut self, id: CallId, is_answered: bool) {
@@ -90,15 +75,7 @@ impl Shared {
         self.greet_more();
     }
 
-    fn greet_more(&mut self) {
-        while self.probes.pings.len() < GREETINGS_AT_ONCE
-            && let Some(key) = self.probes.to_greet.pop()
-        {
-            self.ping(key, true);
-        }
-    }
-
-    fn ping(&mut self, to: PublicKey, is_greeting: bool) {
+    pub fn ping(&mut self, to: PublicKey, is_greeting: bool) {
         let is_timed = self.speeds.is_connected(self.now, &to) && !self.speeds.is_silent(&to);
         let id = self.out.call(
             Part::Client,

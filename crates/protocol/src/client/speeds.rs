@@ -46,7 +46,7 @@ const REPORTED_TRIP: Duration = Duration::from_millis(15);
 /// a home's connection seldom changes, and in a large network most nodes are seldom asked.
 const MEMORY: Duration = Duration::from_secs(24 * 3600);
 /// A client's transport closes a connection that has been unused for this long.
-pub(super) const CONNECTED: Duration = Duration::from_secs(300);
+const CONNECTED: Duration = Duration::from_secs(300);
 /// When a hedged request wins, the slower node's time is not known. It is taken to be this many
 /// times what it had taken so far.
 const OVERTAKEN: f64 = 1.5;
@@ -230,6 +230,11 @@ impl Speeds {
         self.nodes.get(key).is_some_and(|node| then < node.connected_until)
     }
 
+    /// The driver has said whether there is one.
+    pub fn set_connected(&mut self, now: Time, key: PublicKey, is_connected: bool) {
+        self.node(key).connected_until = if is_connected { now + CONNECTED } else { now };
+    }
+
     /// For how long `key` has owed us bytes and said nothing.
     pub fn silence(&self, now: Time, key: &PublicKey) -> Duration {
         let owing = self.nodes.get(key).filter(|node| !node.backlog.is_empty());
@@ -299,6 +304,11 @@ impl Speeds {
         self.nodes.get(key).is_some_and(|node| node.failed_at.is_some())
     }
 
+    /// Whether it has been heard, and not been silent since.
+    pub fn answers(&self, key: &PublicKey) -> bool {
+        self.heard(key) > Time::default() && !self.is_silent(key)
+    }
+
     /// Whether it is silent, and has lately been found so.
     pub fn is_suspected(&self, now: Time, key: &PublicKey) -> bool {
         self.nodes.get(key).and_then(|node| node.failed_at).is_some_and(|at| now - at < SUSPICION)
@@ -339,7 +349,7 @@ impl Speeds {
         if self.nodes.len() > self.sweep_at {
             self.nodes.retain(|_, node| {
                 let last = node.heard.max(node.asked_at.max(node.failed_at).unwrap_or_default());
-                !node.backlog.is_empty() || now - last < MEMORY
+                !node.backlog.is_empty() || now - last < MEMORY || now < node.connected_until
             });
             self.sweep_at = 2 * self.nodes.len() + SLACK;
         }

@@ -180,6 +180,15 @@ fn generation(network: &Network) -> Result<u64> {
     network.nodes()?.iter().filter_map(of).max().context("no node has a generation")
 }
 
+/// The bytes and the packets that loopback has carried.
+pub(super) fn loopback_counts() -> Result<[f64; 2]> {
+    let devices = fs::read_to_string("/proc/net/dev")?;
+    let line = devices.lines().find_map(|it| it.trim().strip_prefix("lo:"));
+    let mut numbers = line.context("no loopback")?.split_whitespace().map(str::parse);
+    let mut next = || anyhow::Ok(numbers.next().context("no counter")??);
+    Ok([next()?, next()?])
+}
+
 /// Processor seconds, IP bytes, packets and handshakes.
 type Sums = [f64; 4];
 
@@ -209,11 +218,7 @@ struct Usage {
 
 impl Reading {
     fn take(network: &Network) -> Result<Self> {
-        let devices = fs::read_to_string("/proc/net/dev")?;
-        let line = devices.lines().find_map(|it| it.trim().strip_prefix("lo:"));
-        let mut numbers = line.context("no loopback")?.split_whitespace().map(str::parse);
-        let mut next = || anyhow::Ok(numbers.next().context("no counter")??);
-        let (carried, mut nodes) = ([next()?, next()?], BTreeMap::new());
+        let (carried, mut nodes) = (loopback_counts()?, BTreeMap::new());
         for node in network.nodes()? {
             // One that is only starting has no status yet.
             let status = node.status().unwrap_or_default();

@@ -4,6 +4,8 @@
 
 #[cfg(target_os = "linux")]
 mod aged;
+#[cfg(target_os = "linux")]
+mod connections;
 mod crowded;
 #[cfg(target_os = "linux")]
 mod events;
@@ -49,6 +51,9 @@ pub enum Figure {
     /// Measures the bytes, handshakes and processor time that joins and deaths cost one section
     #[cfg(target_os = "linux")]
     Events(events::Events),
+    /// Measures the bytes, memory and processor time of a gateway's idle connections
+    #[cfg(target_os = "linux")]
+    Connections(connections::Connections),
 }
 
 impl Figure {
@@ -65,6 +70,8 @@ impl Figure {
             Self::Loopback(loopback) => loopback.measure(binary),
             #[cfg(target_os = "linux")]
             Self::Aged(aged) => aged.measure(binary),
+            #[cfg(target_os = "linux")]
+            Self::Connections(connections) => connections.measure(),
             #[cfg(target_os = "linux")]
             Self::Events(events) => {
                 events::Events::prepare_loopback()?;

@@ -6,6 +6,7 @@
 //! these rates of loss does what the usual Cubic does, and which every kernel allows.
 
 mod internet;
+mod quiet;
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
@@ -62,6 +63,12 @@ pub struct Routers {
     /// Reads a second, arriving at random
     #[arg(long, default_value_t = 4.0)]
     rate: f64,
+    /// Routers forget a hole after so many seconds without a packet
+    #[arg(long, default_value_t = 30)]
+    forget_after: u32,
+    /// For how many seconds `quiet` is silent
+    #[arg(long, default_value_t = 200)]
+    silence: u64,
     /// More options for the gateways that are measured
     #[arg(long, default_value = "", allow_hyphen_values = true)]
     gateway_flags: String,
@@ -76,8 +83,10 @@ enum Figure {
     Warm,
     /// A new gateway for each read. It has a map, and has been up for seven seconds
     Cold,
-    /// What a gateway's open connections cost while nobody reads
+    /// What a gateway costs while nobody reads, with the refreshing of its map
     Idle,
+    /// What a reader's open connections alone cost, and how it reads from them after the silence
+    Quiet,
 }
 
 /// A running network behind routers.
@@ -104,6 +113,7 @@ impl Routers {
                 Figure::Warm => world.warm(&records)?,
                 Figure::Cold => world.cold(&records)?,
                 Figure::Idle => world.idle(&records)?,
+                Figure::Quiet => world.quiet(&records)?,
             };
             line["figure"] = format!("{figure:?}").to_lowercase().into();
             println!("{line}");
@@ -179,6 +189,7 @@ impl World {
             let has_no_udp = party.is_multiple_of(7);
             if !self.options.no_routers && (party % 5 != 1 || has_no_udp) {
                 let host = machine.route_for_a_home(Nat::Preserving)?;
+                machine.forget_holes_after(self.options.forget_after)?;
                 has_no_udp.then(|| machine.block_udp()).transpose()?;
                 self.namespaces.push(std::mem::replace(&mut machine, host));
             }

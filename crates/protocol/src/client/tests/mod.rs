@@ -2,6 +2,7 @@
 
 mod confirmations;
 mod detours;
+mod greetings;
 mod progress;
 mod silence;
 mod tails;

@@ -9,7 +9,7 @@ const NEVER: u32 = u32::MAX;
 
 fn warm_town(seed: u64) -> Town {
     let mut town = Town::new(seed);
-    town.world.client.greet(town.world.now);
+    town.world.client.greet(town.world.now, &Default::default());
     town.wait(3000);
     town.read(&town.chunks_with(1), 30, GAP / 4);
     town

@@ -41,7 +41,7 @@ fn read(town: &mut Town, records: usize) -> Vec<u32> {
 }
 
 fn greet(town: &mut Town) {
-    town.world.client.greet(town.world.now);
+    town.world.client.greet(town.world.now, &Default::default());
     town.wait(3000);
     assert!(!town.world.client.is_greeting());
 }
