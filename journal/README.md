@@ -166,6 +166,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [release-timings.md](release-timings.md) | Timing 0.4.0 beside earlier releases and Kubo, with every run. |
 | [slow-links.md](slow-links.md) | What filled slow links when a crowd joined. |
 | [upkeep.md](upkeep.md) | What an elder's upkeep is made of. |
+| [quiet-connections.md](quiet-connections.md) | A gateway stays connected to every home, and what an idle node sends. |
 | [bursts-of-lookups.md](bursts-of-lookups.md) | A new client's lookups run side by side. |
 | [put-via.md](put-via.md) | Sending each byte once. |
 | [s3.md](s3.md) | S3, and where its ETags and times are kept. |
