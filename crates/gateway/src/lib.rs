@@ -112,20 +112,24 @@ pub async fn serve(
     closed.map(|never| match never {})
 }
 
-/// Fetches every section and greets its members, at once and then from time to time, so that readers need not wait for it.
+/// Fetches every section, at once and then from time to time, so that readers need not wait for it. The members
+/// of the first map are greeted at once, as readiness waits for that.
 async fn keep_map_warm(
     client: &Client,
     shared: &Shared,
     greeted: &Notify,
 ) -> Result<Infallible, Error> {
+    let mut is_first = true;
     loop {
         match client.sections().await {
             Ok(_) => {}
             Err(Error::Closed) => return Err(Error::Closed),
             Err(problem) => warn!("cannot refresh the whole map: {problem}"),
         }
-        client.greet().await?;
-        greeted.notify_one();
+        if std::mem::take(&mut is_first) {
+            client.greet().await?;
+            greeted.notify_one();
+        }
         let map = client.map().await?;
         let sections = map.anchors().values().filter_map(|anchor| anchor.last_seen.as_ref());
         shared.budget.set_nodes(sections.map(|section| section.members.len()).sum());

@@ -47,6 +47,9 @@ const SIGN_OF_LIFE: Duration = Duration::from_millis(500);
 /// So many are asked at once whether they have a piece. That is about 2 KB.
 const GREETED_AT_ONCE: usize = 8;
 
+/// So many are told of a later notice, and then there is this pause. A gateway is connected to every home.
+const TOLD_AT_ONCE: (usize, Duration) = (256, Duration::from_millis(200));
+
 /// The least time between two rounds that peers bring forward. Anyone can claim to have a piece.
 const SUGGESTIONS_APART: Duration = Duration::from_secs(1);
 /// By then a list has crossed the network. A node whose peers all still lack it may be cut off with them.
@@ -202,7 +205,12 @@ pub async fn spread(shared: Arc<Shared>) {
     while changes.changed().await.is_ok() {
         let before = std::mem::replace(&mut told, changes.borrow_and_update().swap(None));
         if told.has != before.has || told.lacks.len() < before.lacks.len() {
-            shared.peers.connected().into_iter().for_each(|key| begin(&shared, key));
+            for (told, key) in (1..).zip(shared.peers.connected()) {
+                begin(&shared, key);
+                if told % TOLD_AT_ONCE.0 == 0 {
+                    sleep(TOLD_AT_ONCE.1).await;
+                }
+            }
         }
     }
 }
