@@ -86,12 +86,16 @@ impl Connections {
             let began = Instant::now();
             try_join_all(endpoints.iter_mut().map(|it| self.read_from(it, &peers))).await?;
             let (connecting, count) = (began.elapsed(), f64::from(self.homes * self.endpoints));
+            let dials = |all: &[Transport]| all.iter().map(|it| it.stats().dials).sum::<u64>();
+            let first_dials = dials(&endpoints);
+            eprintln!("connected after {connecting:.0?}");
             sleep(SETTLE).await;
             let [cores, [bytes, packets]] = usage(Duration::from_secs(self.seconds)).await?;
             let full = both(Process::rss_mib)?;
+            eprintln!("the silence is over, and the gateway has {:.0} MiB", full[0]);
 
             try_join_all(endpoints.iter_mut().map(|it| self.read_from(it, &peers))).await?;
-            let dials: u64 = endpoints.iter().map(|it| it.stats().dials).sum();
+            let dialled_again = dials(&endpoints) - first_dials;
             let began = Instant::now();
             join_all(endpoints.into_iter().map(Transport::close)).await;
             let each = |side: usize| {
@@ -102,7 +106,8 @@ impl Connections {
             };
             Ok(json!({
                 "connections": count,
-                "dialled_again": dials as f64 - count,
+                "failed_dials": first_dials as f64 - count,
+"dialled_again": dialled_again,
                 "connecting_s": seconds(connecting),
                 "closing_s": seconds(began.elapsed()),
                 "gateway": { "MiB": full[0].round(), "cores": rounded(cores[0]) },
@@ -155,19 +160,27 @@ impl Connections {
 
     async fn read_from(&self, endpoint: &mut Transport, peers: &[Peer]) -> Result<()> {
         let len = self.read_kib << 10;
-        for wave in peers.chunks(AT_ONCE.div_ceil(self.endpoints) as usize) {
-            for (id, to) in (0..).map(CallId).zip(wave.iter().cloned()) {
-                let request = Request::Read { address: Address([0; 32]), range: Some(0..len) };
-                let call = Call { known: Default::default(), request };
-                endpoint.execute(NetOp::Call { id, to, call, timeout: TIMEOUT });
-            }
-            for _ in wave {
-                match endpoint.next().await {
-                    Incoming::Result(_, Ok(Reply { response: Response::Whole(bytes), .. })) => {
-                        ensure!(bytes == vec![7; len as usize], "a read has brought wrong bytes");
-                    }
-                    other => bail!("a read has failed: {other:?}"),
+        let ask = |endpoint: &mut Transport, id: CallId| {
+            let request = Request::Read { address: Address([0; 32]), range: Some(0..len) };
+            let (to, call) =
+                (peers[id.0 as usize].clone(), Call { known: Default::default(), request });
+            endpoint.execute(NetOp::Call { id, to, call, timeout: TIMEOUT });
+        };
+        let (mut ids, mut failures) = ((0..peers.len() as u64).map(CallId), 0..peers.len());
+        ids.by_ref()
+            .take(AT_ONCE.div_ceil(self.endpoints) as usize)
+            .for_each(|id| ask(endpoint, id));
+        let mut left = peers.len();
+        while left > 0 {
+            match endpoint.next().await {
+                Incoming::Result(_, Ok(Reply { response: Response::Whole(bytes), .. })) => {
+                    ensure!(bytes == vec![7; len as usize], "a read has brought wrong bytes");
+                    left -= 1;
+                    ids.next().into_iter().for_each(|id| ask(endpoint, id));
                 }
+                // On a busy machine a dial may time out. The figures count such dials.
+                Incoming::Result(id, Err(_)) if failures.next().is_some() => ask(endpoint, id),
+                other => bail!("too many reads have failed, such as {other:?}"),
             }
         }
         Ok(())
