@@ -1,6 +1,6 @@
 # Quiet connections, and a gateway that stays connected
 
-An unused connection now takes 5 to 6.5 bytes a second, where it took 64, and a gateway keeps one to every home. An idle node sends 4.3 packets a second, where it sent 6.1: the aim of half is **missed.**
+An unused connection now takes 5 to 6.5 bytes a second, where it took 38 to 64, and a gateway keeps one to every home. An idle node sends 4.3 packets a second, where it sent 6.1: the aim of half is **missed.**
 **The first view's aims are not shown,** as the machine was too busy to time reads. Counts of packets and bytes do not depend on that.
 
 ## The problem
@@ -19,7 +19,7 @@ every 5 s on every path, iroh punched holes each minute, a connection took 120 K
 | Greetings back off from 4 s to 120 s, also after a success that does not last. | dialling again at once | A full node evicts the longest unused connection, and gateways would evict each other without end. |
 | A node closes no accepted connection as unused. | 600 s | A stranger could always stay by calling. The bound is the 512 places. |
 
-A quiet connection costs a home about 15 MB a month. With a node of protocol 5 it costs what it did, 166 MB, until that node is upgraded.
+A quiet connection costs a home about 17 MB a month. With a node of protocol 5 it costs about 100 MB, until that node is upgraded.
 
 **Wrong guess:** that a packet on a path is answered on that path. noq acknowledges on the path in use, so a backup's own timer ran out although all had arrived. It now counts only unacknowledged packets.
 **Wrong guess:** that a plain ping is answered by one packet. Its acknowledgment waits 25 ms, and in a test with a steady round trip the caller probed first, which doubled the bytes. It now asks for an answer at once.
@@ -30,6 +30,8 @@ A quiet connection costs a home about 15 MB a month. With a node of protocol 5 i
 |---|---|---|
 | `lab connections`, 1,000 on loopback, two runs | 4.9, 5.0 | 0.08 |
 | `lab routers quiet --nodes 20 --silence 125`, with routers that forget after 30 s, one run | 6.5 | 0.10 |
+| the same with nodes of 0.5.0, for 75 s | 38 | 0.59 |
+| an earlier trial, with 0.5.0 at both ends, and with the relay | 64 | 0.91 |
 
 After that silence all 18 homes were still connected, and 0.2% of eight records' bytes came through the relay. The reader's stay at the relay was 430 bytes a second in all, and was there before. An hour has been run only in memory, also with a tenth of the packets lost.
 
@@ -46,7 +48,9 @@ heaptrack, over 500 connections. Each change's gain is the size that it showed, 
 | the paths' statistics | 3.1 | 2 |
 
 Together, in `lab connections` with 1,000: from 121 to 75 KiB at the gateway, and from 140 to 95 at a home. Those figures include the sockets' buffers. Most of the rest is iroh's channels and tasks.
-@BIG@
+
+With `--homes 500 --endpoints 50 --read-kib 16 --seconds 50`, 25,000 connections took **1,799 MiB and 0.18 cores** in the gateway's transports, in one run. That is 68 KiB each, so the aim of 64 is **missed.** None was dialled again,
+and closing all took 0.5 s. Of that memory 140 MiB are the fifty endpoints, where a gateway has four. The map, the cache and paths at a relay are not in it.
 
 ## An idle node
 
