@@ -141,6 +141,19 @@ fn both_ends_of_an_unused_connection_give_a_dead_peer_up_within_35_seconds() {
 }
 
 #[test]
+fn a_peer_that_dies_under_a_call_is_given_up_within_35_seconds_although_the_backup_is_tried() {
+    for is_acknowledged in [true, false] {
+        let mut pair = Pair::new(NEW, NEW);
+        pair.wait(100);
+        pair.ask();
+        pair.wait(is_acknowledged.into());
+        pair.loss = 1.0;
+        pair.wait(35);
+        assert_eq!(pair.are_open(), [false; 2], "acknowledged: {is_acknowledged}");
+    }
+}
+
+#[test]
 fn a_path_that_dies_under_a_call_is_left_for_the_backup_within_21_seconds() {
     for is_acknowledged in [true, false] {
         let mut pair = Pair::new(NEW, NEW);
