@@ -13,7 +13,7 @@ every 5 s on every path, iroh punched holes each minute, a connection took 120 K
 | choice | instead of | why |
 |---|---|---|
 | A connection is quiet if both ends offer an idle timeout of over 30 s. | telling readers by their window, as a first trial did | It is stated in the handshake, so protocol 5 never gets it, and nodes get it among themselves. |
-| That timeout is 35 s, and the keep-alive at 25 s does not put it off. | 80 s | A dead peer is given up as soon as before: 5 s and then 30. After a longer silence the router's hole is gone anyway, and a new dial is direct sooner than iroh's next punch. |
+| That timeout is 35 s, and only a packet that arrives puts it off. | 80 s | A dead peer is given up as soon as before: 5 s and then 30. After a longer silence the router's hole is gone anyway, and a new dial is direct sooner than iroh's next punch. |
 | While a stream is open, keep-alives are as before. | rare ones always | A call to a peer that dies after its acknowledgment ends no later. |
 | The transport is asked which homes are connected, every 5 s. | an event for each closed connection | An event can overtake the result of a call on that connection, and the client would then think it open for ever. |
 | Greetings back off from 4 s to 120 s, also after a success that does not last. | dialling again at once | A full node evicts the longest unused connection, and gateways would evict each other without end. |
@@ -99,4 +99,4 @@ On real processes, `lab reads --mixed --routed-nodes 28 --records 24 --small 80 
 | one record | 2,074, 4,048 | 1,367, 2,688 |
 | warm reads, some minutes earlier | 342, 1,309 | 183, 371 |
 
-With a pause of only 40 s one record took 803 at the median, against 233 warm. That gap is not explained: on an idle machine 0.5.0 had [214 against 158](baseline-0.5.0.md). A first try with 60 nodes failed, as a starved network gave a 503 during the warm-up.
+With a pause of only 40 s one record took 803 at the median, against 233 warm. An [independent test](checks/0.6.0-quiet.md#the-slow-first-record) found that gap without a pause too, and little of it on cores that kept up. On an idle machine 0.5.0 had [214 against 158](baseline-0.5.0.md). A first try with 60 nodes failed, as a starved network gave a 503 during the warm-up.
