@@ -31,6 +31,7 @@ It showed when all homes restarted a minute after their routers had forgotten ev
 - Homes that were killed and restarted, frozen or given new addresses; a gateway that moved, or was frozen for 20 and 60 s; a relay that was dead for 45 s; 15% loss for two minutes; a home with an upload limit.
 - A gateway stopped within 0.1 s, and was ready again within about a second.
 - `lab removal --dev "--nodes 16 --elders 7" --runs 3`: adults were removed after 9.3 to 12.4 s, and with 0.5.0 after 9.8 to 12.9. For elders it was 7.5 to 8.3 s, against 8.1 to 9.5.
+- An upgrade from 0.5.0 under kills, pauses, joins and leaves (`lab run --upgrade-to`, 24 nodes, three storms of 15 s) had no violation.
 
 ## The slow first record
 
@@ -45,5 +46,11 @@ It is not the pause. These are medians of one record in ms, from `lab reads --mi
 
 Warm reads took 242 and 331 in those two runs. So most of the gap came with starved cores. The rest may be the row's own warm-up, in which eight gateways learn the homes' rates while they share them.
 The 503 in a warm-up with 60 nodes was not reproduced, and its logs were gone. That warm-up asks for 128 MiB at once, and a gateway whose reads queue for too long refuses more.
+
+## Tests that failed once
+
+- `endless_new_keys_replace_the_endpoint_and_no_call_fails` counted too few dials. It then passed 60 times, and 50 without the change. The member may have missed an endpoint's short life.
+- `no_order_of_runs_and_disks_loses_a_file_mixes_versions_or_hides_a_withdrawn_one` found a file in an earlier version's folder that is not that version's, with seed 29. It then passed three times, and uses no connection. The cause is unknown.
+- `five_thousand_slow_readers_get_nobody_refused…` got 503s beside three other tests. It needs the cores to itself, and passed so.
 
 The change altered no existing test's limits, timing, workload or seed.
