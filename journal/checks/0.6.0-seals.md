@@ -25,3 +25,10 @@ An independent test of [seals](../signing-on-the-head.md) for half an hour, on r
 - **Three limits are an open bug,** as their arguments cover only some rules: see [what is still open](../signing-on-the-head.md#what-is-still-open).
 - `clear-alarm` that was killed before its seals finds no alarm at its next run, and says so. Any other command with the root key seals its notice.
 - `steward_notice` in `--json` passes 2^53 after 64 commands. A sealed number is still exact as a double, but an offline one may not be.
+
+## The tests
+
+The new tests on real processes passed 7 times in a row. With the program from before the seals, 8 of the 11 in `backups/seals.rs` failed. So did the three for the mends, with the program from before those.
+
+`where_they_cannot_it_is_relayed_and_the_relays_can_all_be_replaced` failed once, before its change of relays, on two cores that other networks shared: the writes outran a newcomer, which had 232 of 285 MB. It passed with less beside it.
+A storm of 60 s with `--notices` on 12 nodes broke no promise. Its judge failed it all the same, as it had no entry under faults and no copy to check.
