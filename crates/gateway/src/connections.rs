@@ -24,7 +24,6 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::{debug, warn};
 
-use crate::admission::Refusal;
 use crate::budget::Budget;
 use crate::panics::contain_async;
 use crate::problem::Problem;
@@ -186,7 +185,6 @@ async fn converse(
         let reader = Source::of(Some(proxy::reader(&server.proxies, peer, request.headers())));
         request.extensions_mut().insert(reader);
         account.charge_to(reader);
-        account.behind().map(|behind| request.extensions_mut().insert(behind));
         is_unframed.fetch_or(request.version() < Version::HTTP_11, Relaxed);
         let failed = || Ok(Problem::Panicked.into_response());
         contain_async(routes.call(request)).map(move |it| it.unwrap_or_else(failed)).inspect_ok(
@@ -194,9 +192,6 @@ async fn converse(
                 let has_length = answer.headers().contains_key(header::CONTENT_LENGTH)
                     || answer.body().size_hint().exact().is_some();
                 is_unframed.fetch_or(!has_length, Relaxed);
-                if answer.extensions().get::<Refusal>().is_some_and(|it| it.is_heavy) {
-                    account.hold_back();
-                }
             },
         )
     });

@@ -145,8 +145,7 @@ impl IntoResponse for Problem {
         let uncached = [(header::CACHE_CONTROL, "no-store")];
         let reason = matches!(self, Self::Rclone)
             .then(|| Extension(ReasonPhrase::from_static(NOT_FOR_RCLONE.as_bytes())));
-        let refusal = if let Self::Refused(it) = self { Some(Extension(it)) } else { None };
-        (status, uncached, detail, retry, reason, refusal, format!("{self}\n")).into_response()
+        (status, uncached, detail, retry, reason, format!("{self}\n")).into_response()
     }
 }
 

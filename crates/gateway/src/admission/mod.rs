@@ -197,19 +197,18 @@ impl Gate {
         let reads = ahead.reads + state.window.opening_reads();
         let is_newcomer = state.usage.is_newcomer(ticket.flow, ticket.counted_bytes);
         let part = if self.budget.is_crowded() { MEMORY_PARTS.1 } else { MEMORY_PARTS.0 };
-        let (shortage, is_heavy) = if is_heavy && Visit::current().is_behind {
-            (Shortage::Gateway, true)
-        } else if reads < FEW_READS || wait.is_zero() && ahead == Load::default() {
-            return None;
-        } else if (is_heavy || !is_newcomer) && ahead.bytes > self.budget.bytes() / part {
-            (state.window.shortage(), true)
-        } else if wait > state.patience.of(rank.lane(), is_newcomer, is_shared) {
-            (state.window.shortage(), is_heavy)
-        } else if reads > self.budget.leases_in_half(0) {
-            (Shortage::Memory, is_heavy)
-        } else {
-            return None;
-        };
+        let (shortage, is_heavy) =
+            if reads < FEW_READS || wait.is_zero() && ahead == Load::default() {
+                return None;
+            } else if (is_heavy || !is_newcomer) && ahead.bytes > self.budget.bytes() / part {
+                (state.window.shortage(), true)
+            } else if wait > state.patience.of(rank.lane(), is_newcomer, is_shared) {
+                (state.window.shortage(), is_heavy)
+            } else if reads > self.budget.leases_in_half(0) {
+                (Shortage::Memory, is_heavy)
+            } else {
+                return None;
+            };
         if Visit::current().is_popular && (!is_heavy || state.patience.grants_favour()) {
             return None;
         }

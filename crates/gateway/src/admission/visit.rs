@@ -12,7 +12,6 @@ use axum::http::request::Parts;
 use sectionstore_protocol::io::Source;
 
 use super::Refusal;
-use crate::processor::Behind;
 
 /// With the value `bulk`, a proxy marks a robot's request. A reader gains nothing by sending it, so anyone is believed.
 const CLASS_HEADER: &str = "sectionstore-class";
@@ -30,8 +29,6 @@ pub(crate) struct Visit {
     pub(super) is_marked: bool,
     /// Whether many ask for the same just now.
     pub(super) is_popular: bool,
-    /// See [`Behind`].
-    pub(super) is_behind: bool,
     pub(super) stage: Stage,
     /// See [`Self::opening`].
     pub(super) stands_for_bytes: usize,
@@ -55,7 +52,6 @@ impl Visit {
         source: None,
         is_marked: false,
         is_popular: false,
-        is_behind: false,
         stage: Stage::Body,
         stands_for_bytes: 0,
     };
@@ -64,8 +60,7 @@ impl Visit {
         let class = request.headers.get(CLASS_HEADER);
         let is_marked = class.is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"bulk"));
         let source = request.extensions.get().copied().unwrap_or(Source::of(None));
-        let is_behind = request.extensions.get::<Behind>().is_some();
-        Self { source: Some(source), is_marked, is_behind, stage: Stage::New, ..Self::OWN }
+        Self { source: Some(source), is_marked, stage: Stage::New, ..Self::OWN }
     }
 
     /// If it `is_popular`, no queue gets it refused. Heavy readers get only a few such favours.

@@ -244,12 +244,7 @@ async fn dispatch(
             match reader {
                 Some(visit) => visit.answer(work).await.unwrap_or_else(|refusal| {
                     let slow_down = Refusal::from(Problem::from(refusal));
-                    (
-                        [(header::RETRY_AFTER, refusal.seconds())],
-                        axum::Extension(refusal),
-                        slow_down,
-                    )
-                        .into_response()
+                    ([(header::RETRY_AFTER, refusal.seconds())], slow_down).into_response()
                 }),
                 None if may_take_long => answer::keeping_alive(work).await,
                 None => work.await,
