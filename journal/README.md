@@ -28,6 +28,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [checks/0.6.0-mirror.md](checks/0.6.0-mirror.md) | An independent test of mirrors, through outages, purges and their owners' edits. |
 | [checks/0.6.0-pages.md](checks/0.6.0-pages.md) | An independent test of forms, searches and record pages, on the layouts of real exports. |
 | [checks/0.6.0-protocol.md](checks/0.6.0-protocol.md) | An independent test of the upgrade to protocol 6, of knocks, and of the scenarios that it changed. |
+| [checks/0.6.0-people.md](checks/0.6.0-people.md) | An independent test of the gateway's gate, in ordinary use and beside crawls. |
 | [checks/0.6.0-purge.md](checks/0.6.0-purge.md) | An independent test of purges, their copies and their undo. |
 | [checks/0.6.0-desk.md](checks/0.6.0-desk.md) | An independent test of the desk, `rescue`, the library's bookmarks and nodes that move. |
 | [checks/0.6.0-keys.md](checks/0.6.0-keys.md) | An independent test of the steward's keys, revocations and re-foundings. |

@@ -982,5 +982,5 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `no_command_brings_back_the_settings_of_a_backup_that_has_outnumbered_the_network`, `a_purge_deletes_nothing_that_the_network_still_serves` | In the first, the backup signs `home` and not `relays`, which can no longer outnumber a setting. The second gives `--take-down all`. Both check what they did. | as strict |
 | `a_node_that_runs_low_…`, `one_source_gets_half_of_the_hour_…`, the simulator's `allowances` and `blackouts` | Where they demanded "busy" of an allowance, they demand the refusal that names it. Where they forbade "busy", they forbid both. | Not yet. |
 | `a_gateway_reports_a_lost_quorum_and_missing_copies` | Its nodes have allowances of 300 GB, which it is far from using, as it demands every metric of every alert. | Not yet. |
-| The gateway's tests of its intake and budget | They called parts that [one gate](people-first.md) has replaced, and are now in `admission/tests.rs`, with the same loads and limits. Each reader there has an address of its own, as one address would be refused as heavy. The same holds for the crowds of `past_its_capacity`, `reads_that_queue`, `a_gateway_whose_nodes_are_slow` and `five_thousand_slow_readers`. `a_block_does_not_wait_behind_a_flood_of_chunks` is part of `a_page_or_a_block_…`, whose limit is halved. `large_downloads_that_fill…` now has others read, where it looked at a flag. `it_is_served_in_an_overload` is `what_the_disk_has_is_served_to_a_reader_who_is_held_back`. | Not yet. |
-| The judge of promises | It takes a 429 as it took a 503: as a fair answer, and as a failed read. | Not yet. |
+| The gateway's tests of its intake and budget | They called parts that [one gate](people-first.md) has replaced, and are now in `admission/tests.rs`, with the same loads and limits. Each reader there has an address of its own, as one address would be refused as heavy. The same holds for the crowds of `past_its_capacity`, `reads_that_queue`, `a_gateway_whose_nodes_are_slow` and `five_thousand_slow_readers`. `a_block_does_not_wait_behind_a_flood_of_chunks` is part of `a_page_or_a_block_…`, whose limit is halved. `large_downloads_that_fill…` now has others read, where it looked at a flag. `it_is_served_in_an_overload` is `what_the_disk_has_is_served_to_a_reader_who_is_held_back`. | An independent test: the limits that were moved are the same. But the disk's test had lost its full queue, and has it again. The crowds' own addresses are right for people, and no longer show a crowd behind a proxy that is not named, which is now refused sooner. |
+| The judge of promises | It takes a 429 as it took a 503: as a fair answer, and as a failed read. | An independent test: as strict. A 429 is fair only where a 503 was, and a read that is due must still be served. `doctor.py` now falsifies two such reads with 429. No rule checks that only heavy readers get it. |

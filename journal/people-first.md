@@ -86,10 +86,42 @@ Both gateways read from the same nodes, and every byte was checked. Times are in
 - **At twice the capacity** it was over 1 s throughout. We guessed at a queue at the nodes, and the window now narrows in an overload while reads take over 350 ms. The model then meets the aim.
   A run with that change, 240 records and `offer=55` was only 1.4 times what was served, and its served reads had a p99 of 6.5 s. It does not show whether the guess is right.
 - **Beside the crawl of small files** people's records took seconds, and over half of the crawl's connections were reset. Requests that shared queued fetches had no bound, so a crawler is now refused sooner once a quarter of the memory is in use.
-  That did not help: p99 was then 16,711, with no miss. The core may have gone to accepting and refusing, and to the lab's own threads. **The cause is not traced.**
+  That did not help: p99 was then 16,711, with no miss. The next section has the likely cause.
 
 With allowances of 30 GB on eight nodes, bulk got 429 after 57 records, with the seconds until the next hour, and a person was still served. `get`, `get --mirror`, wget and rclone waited for 17 minutes, and then fetched the right bytes.
 The last two had options for retrying like the guide's. `audit` waited and went on too, but failed, as two nodes gave no answer. We suspect that they had shut its address out, which all five programs shared.
+
+## On 32 cores
+
+An independent test ran `lab reads --mixed --nodes 200`, with a gateway on two cores and three networks side by side, on ten or eleven cores each. **Each line is one run, and 0.5.0 was not run beside it.**
+Crawls are `people,rate=22,skew=0.9,cores=2,seconds=40,crawl=3x`, with 875 reads of people, 200 to 700 records, and `--small 4000` for small files. Times are in ms.
+Lines marked * had the patch below, and a host that kept the machine waiting eleven times as long.
+
+| crawl | capacity a second | people's misses | p50 | p99 | p99 before | in the 15 s after | the crawl gets a second |
+|---|---|---|---|---|---|---|---|
+| records, 64 addresses | 67 | 0 | 141 | 684 | 184 | 221 | 69 |
+| the same* | 60 | 0 | 152 | 846 | 226 | 278 | 52 |
+| records, one address* | 58 | 0 | 158 | 1,134 | 203 | 305 | 47 |
+| records, 64 addresses, a fifth of the nodes die* (void: 2% of packets were late) | 58 | 0 | 166 | 925 | 225 | 374 | 43 |
+| small files, 64 addresses | 3,735 | 0 | 702 | 2,735 | 276 | 363 | 1,590 |
+| the same* | 3,515 | **2** | 286 | 4,238 | 261 | 589 | 2,245 |
+| small files, one address* | 3,507 | 0 | 137 | 569 | 268 | 272 | 722 |
+
+| people alone offer | capacity | served a second | their p99 | from 15 s on | p99 of refusals |
+|---|---|---|---|---|---|
+| twice the capacity, for 40 s | 68 | 75 | 1,102 | 716 | 9 |
+| the same for 60 s* | 51 | 55 | 2,044 | 671 | 11 |
+| 1.3 times, for 30 s | 64 | 61 | 1,260 | 623 | 11 |
+
+**All three aims for p99 are still missed.**
+
+- **Records, and people alone.** The slowest reads come at the start, before a crawler's ranks or a flood have shown. After the first seconds, the slowest read in each two took 270 to 520 ms beside 64 crawlers, and under 1 s in the overload.
+- **Small files: popular requests passed the gate.** A request that is asked for eight times a second was never refused, and 6,600 a second for a few hundred files are all that popular. They then hold every connection and three quarters of the memory,
+  so people's records come by blocks, a round trip each. A test in memory has this case, and heavy readers now get 100 such favours a second. The first line of small files has that mend, and no connection was reset. Its gain was not measured by itself.
+  Our first mend ended the favour once the memory was crowded, which also refused a truly popular record.
+- **Small files: refusing is work.** 9,600 refusals a second took about one of the two cores, by subtraction. The processor is shared by address, so we think that each piece of a person's record waits for 64 others' turns.
+  [A patch](patches/held-back-share-the-processor.patch) counts all who are held back as one address, and refuses them while they wait over 25 ms for a turn. People's median fell to 286 ms. But the crawl's backlog then took every connection,
+  three quarters of its requests were reset, and two people's reads failed. **So it was taken out.** The crawl at one address was reset too, in 28% of its requests. A cheaper refusal, before routing, is the next thing to try.
 
 ## Limits
 
