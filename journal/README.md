@@ -32,6 +32,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [checks/0.6.0-reserve.md](checks/0.6.0-reserve.md) | An independent test of the reserve for people, through revocations, upgrades and changed clocks. |
 | [checks/0.6.0-repeats.md](checks/0.6.0-repeats.md) | An independent test of fewer repeats, gathered joins and tiny newcomers. |
 | [checks/0.6.0-quiet.md](checks/0.6.0-quiet.md) | An independent test of quiet connections, behind routers and beside 0.5.0. |
+| [checks/0.6.0-people.md](checks/0.6.0-people.md) | An independent test of the gateway's gate, in ordinary use and beside crawls. |
 | [checks/0.6.0-purge.md](checks/0.6.0-purge.md) | An independent test of purges, their copies and their undo. |
 | [checks/0.6.0-desk.md](checks/0.6.0-desk.md) | An independent test of the desk, `rescue`, the library's bookmarks and nodes that move. |
 | [checks/0.6.0-keys.md](checks/0.6.0-keys.md) | An independent test of the steward's keys, revocations and re-foundings. |

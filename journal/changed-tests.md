@@ -992,8 +992,8 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `a_backup_whose_change_of_key_a_purge_has_outranked_…` | It demanded a count of one purge, which seals now raise. It demands the purged chunk itself. Two tests of `steward sign` expect the new wording of that count. | as strict: the same ranks are demanded in other words |
 | `a_node_that_runs_low_…`, `one_source_gets_half_of_the_hour_…`, the simulator's `allowances` and `blackouts` | Where they demanded "busy" of an allowance, they demand the refusal that names it. Where they forbade "busy", they forbid both. | stricter, by an independent test's reading: the cause must be named too, and no limit, workload or seed has changed |
 | `a_gateway_reports_a_lost_quorum_and_missing_copies` | Its nodes have allowances of 300 GB, which it is far from using, as it demands every metric of every alert. | as strict, by the same: it demands all that it did, and three metrics more |
-| The gateway's tests of its intake and budget | They called parts that [one gate](people-first.md) has replaced, and are now in `admission/tests.rs`, with the same loads and limits. Each reader there has an address of its own, as one address would be refused as heavy. The same holds for the crowds of `past_its_capacity`, `reads_that_queue`, `a_gateway_whose_nodes_are_slow` and `five_thousand_slow_readers`. `a_block_does_not_wait_behind_a_flood_of_chunks` is part of `a_page_or_a_block_…`, whose limit is halved. `large_downloads_that_fill…` now has others read, where it looked at a flag. `it_is_served_in_an_overload` is `what_the_disk_has_is_served_to_a_reader_who_is_held_back`. | Not yet. |
-| The judge of promises | It takes a 429 as it took a 503: as a fair answer, and as a failed read. | Not yet. |
+| The gateway's tests of its intake and budget | They called parts that [one gate](people-first.md) has replaced, and are now in `admission/tests.rs`, with the same loads and limits. Each reader there has an address of its own, as one address would be refused as heavy. The same holds for the crowds of `past_its_capacity`, `reads_that_queue`, `a_gateway_whose_nodes_are_slow` and `five_thousand_slow_readers`. `a_block_does_not_wait_behind_a_flood_of_chunks` is part of `a_page_or_a_block_…`, whose limit is halved. `large_downloads_that_fill…` now has others read, where it looked at a flag. `it_is_served_in_an_overload` is `what_the_disk_has_is_served_to_a_reader_who_is_held_back`. | An independent test: the limits that were moved are the same. But the disk's test had lost its full queue, and has it again. The crowds' own addresses are right for people, and no longer show a crowd behind a proxy that is not named, which is now refused sooner. |
+| The judge of promises | It takes a 429 as it took a 503: as a fair answer, and as a failed read. | An independent test: as strict. A 429 is fair only where a 503 was, and a read that is due must still be served. `doctor.py` now falsifies two such reads with 429. No rule checks that only heavy readers get it. |
 | `brief_silences_towards_one_elder_after_another_do_not_add_up`, `the_reports_of_elders_that_restart_and_so_take_nothing_back_do_not_add_up` | The liar kept the reports that were sent to it, and a young report now goes only to a collector. So it got none, and the test stopped before its attack. It now gets every report, whoever that is sent to. Times, seeds and assertions are the same. | stricter: the liar gets at least what it got |
 | `repair_is_in_time_on_slow_uplinks_that_would_carry_it_in_two_minutes` | It was an expected failure, and passes with the collector. Its guard against more than two late seeds has gone, as it now allows none. | stricter, and no luck: none of 46 runs at seeds 0 to 47 is late, though the slowest takes 174 s of 180. The bug stays open, as real processes are still late |
 | `a_network_splits_at_64_merges_and_shrinks_to_five_nodes_with_its_chunks` | Its client had to find five living nodes among the 130 that it knew with one lookup, which asks 40 by chance. That [fails one time in six](collector.md#tests) on any build (calculated). A new client now reads every chunk at the first try, and the old one may take five tries for its first read. **That is laxer for the old client.** | laxer, and undone: the test is as it was, and the lookup is mended |
