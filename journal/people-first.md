@@ -64,6 +64,7 @@ Each cell has the hedges for 100 records, the bytes sent for 100 read, and p99 i
 | **no credit while it is over 25 ms** (measured with the row above) | 28; 101; 787 | 34; 102; 2,528 | 43; 102; 940 |
 
 A stripe that is three times as late is still hedged without credit, which gets a read past a dead home. The model's seven figures for calm, faults, blackouts and new clients did not change by a millisecond.
+Once greetings had moved the dice, the last cell's p99 was 1,006, above its test's bound. Reads waited three times as long even for a home that another read had found silent. They no longer do, which in 60 towns took p99 from 997 to 973 and p99.9 from 2,599 to 1,426, with no more hedges.
 When the homes' links are what is full, hedges never multiplied: there were 6 to 8 for 100 records.
 
 ## On real processes

@@ -418,7 +418,9 @@ impl Stripes {
         }
         let bytes = missing.len() as u32 * LEAF_BYTES;
         let paid = cx.shared.speeds.take_hedge(now, bytes).then_some(bytes);
-        if paid.is_none() && waited < patience * UNPAID_DELAY {
+        // What a silent source owes is in no queue of ours, so asking another for it adds no load.
+        let delay = if cx.shared.speeds.is_silent(&sent.to) { 1 } else { UNPAID_DELAY };
+        if paid.is_none() && waited < patience * delay {
             return None;
         }
         cx.shared.stats.hedges += 1;

@@ -177,8 +177,14 @@ fn forge_a_grant_for_reading() {
     let world = world();
     let (network, steward) = (world.network(), world.cast().steward());
     let forger = StewardKey { secret: key("forger", 0), issuer: steward.issuer };
-    let issue = |by| Grant::issue_for_reading(network, by, key("gateway", 0));
-    assert!(issue(steward).is_genuine(network) && !issue(&forger).is_genuine(network));
+    let (homemade, address) = (impostor(network, &key("forger", 0)), Address([1; 32]));
+    for (by, is_genuine) in [(steward, true), (&forger, false), (&homemade, false)] {
+        let grant = Grant::issue_for_reading(network, by, key("gateway", 0));
+        let stamp = grant.stamp(network, address);
+        assert_eq!(grant.is_genuine(network), is_genuine);
+        assert_eq!(stamp.verify_for_reading(network, address), is_genuine);
+        assert!(!stamp.verify_for_reading(network, Address([2; 32])));
+    }
 }
 
 /// The thief of a revoked grant hands a chunk over, as a node of another section would.
