@@ -1,6 +1,6 @@
 # An independent test of the gateway's gate
 
-About 40 minutes, on real processes, with every byte checked. [The journal's entry](../people-first.md#on-32-cores) has the lab's figures.
+Over 35 minutes, on real processes, with every byte checked. [The journal's entry](../people-first.md#on-32-cores) has the lab's figures.
 The rest ran on 12 nodes and four cores of a very busy machine, with the program as it was before the mend below.
 
 ## Ordinary use
@@ -23,7 +23,7 @@ At 20 Mbit/s and without a cache, 40 people each read a record or a thumbnail. N
 | beside | slowest | |
 |---|---|---|
 | 150 connections of one address | 1.2 s | 27 of its 1,421 requests got 429. |
-| 200 connections of 64 addresses, for 30 records | **10.2 s** | Nobody was refused. Most of the crawl's requests joined a fetch, which counts nothing, so it may have passed for people. Not traced. |
+| 200 connections of 64 addresses, for 30 records | **10.2 s** | Nobody was refused. See below. |
 | the same, and two nodes killed | **14.2 s** | Six of the crawl's 2,696 answers were cut short. |
 | 600 readers who take nothing | 1.2 s | |
 | 200 connections that ask for another network's links | 0.2 s | |
@@ -33,6 +33,8 @@ The gateway stayed under 170 MB. Its queued and buffered bytes were 0 after the 
 ## Found
 
 - **One queue had no bound but the connections.** A request that is asked for eight times a second was never refused, and a fast crawl of few files is all such requests. That is mended, and has a test.
+- **The memory for reading ahead is not lent by rank. This is open.** The 200 connections of 64 addresses shared fetches, so the gate had no queue and refused nobody. But they had borrowed 340 to 380 MB, which is about all that may be lent.
+  People's records took either under a second or about five, as 32 blocks in a row would. In two further runs the slowest took 5.8 and 7.0 s, and 7.5 with 0.5.0. A part that only light readers may borrow should mend it.
 - **`Retry-After` is the queue's present length, and no promise.** On the slowest nodes it said 2 or 3 s of a shortage that lasted 20. The fetches under way had not yet shown their speed.
 - **A mild overload can be taken for a flood.** At 1.3 times the capacity, 81 of 172 reads were refused in the first two seconds, which should take six.
 - **A test had been weakened:** the disk's no longer had a full queue. It has one again.

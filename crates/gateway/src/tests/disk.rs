@@ -222,6 +222,8 @@ async fn what_the_disk_has_is_served_to_a_reader_who_is_held_back() {
     let (dir, memory, path) = cached(&bytes).await;
     let site = start(config(dir.path()), &memory).await;
     let unread = site.save(b"unread").await;
+    (0..10_000).for_each(|_| site.occupy(MIB, Duration::from_secs(3600)));
+    until(|| site.shared.gate.figures().queued_bytes > 9000 * MIB).await;
     memory.state().bulk_wait = Some(Duration::from_secs(60));
     let bulk = [("sectionstore-class", "bulk")];
     assert_eq!(site.get(&unread, &bulk).await.status(), 429);
