@@ -176,7 +176,7 @@ async fn a_crawl_that_repeats_itself_leaves_people_the_memory_to_fetch_records_w
     let crawl = async {
         for number in 0.. {
             let (site, path) = (site.clone(), small[number % small.len()].clone());
-            tokio::spawn(async move { site.get_from(number % 64, &path).await.status() });
+            tokio::spawn(async move { site.get_from(number % 3, &path).await.status() });
             if number % 8 == 0 {
                 sleep(Duration::from_millis(1)).await;
             }
