@@ -136,6 +136,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [read-ahead.md](read-ahead.md) | Folders, the next page and large files, within a fifth more bytes. |
 | [slow-readers.md](slow-readers.md) | A slow reader owns 96 KiB of a gateway, and borrows the rest. |
 | [overload.md](overload.md) | A gateway past its capacity. |
+| [engine.md](engine.md) | An engine that drives QUIC in batches saved a gateway a tenth to a quarter, and is not merged. |
 | [cached-reads.md](cached-reads.md) | Cached small files are answered from kept headers. |
 | [page.md](page.md) | The network's page. |
 | [pages.md](pages.md) | Pages for readers: natural order without an index, and whole listings for mirrors. |

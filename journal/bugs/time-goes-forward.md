@@ -53,3 +53,22 @@ No note by editors can close those. Which pages will be withdrawn is not known w
 | In doubt, a listing is refused until staff have answered | Each withdrawal of a folder would stop programs that never look at times. |
 | `withdraw` writes the note as a version of the name | It has no grant, its version would race the publishers', and an urgent withdrawal hides the very pages that the note refers to. |
 | **`withdraw` writes the note, and lists it in a register of the steward's** | This is the one that is left to try. Only the steward knows what is about to be hidden, and can read it afterwards. But the steward's key would then write chunks, gateways would have to find its register across changes of key, and audits, purges and rescues would meet a new kind of record. |
+
+## The steward's note, tried
+
+`withdraw` compares each name's last 1,000 versions as readers will see them afterwards, and notes the comparisons that then fail. It lists the note in the register of the steward's key itself, which a gateway can find from the notices (`steward/takedown/times.rs`).
+Each case ran once on real processes, with a gateway that started after the withdrawal.
+
+| untouched files' times | notes by edits alone | with the steward's |
+|---|---|---|
+| A cure in two commands | move, and `aws s3 sync` skips a correction | stay, and it is sent |
+| A cure through S3 | move | stay |
+| A withdrawal before the cure | move | stay |
+| Staff withdraw a version of their own, or a folder's earlier state | move | stay |
+| The steward's key is replaced afterwards | | **move** |
+| A later withdrawal hides the version whose paths the note has | | **move** |
+
+So it narrows the bug further, and does not close it. It is kept as [a patch](../patches/steward-notes-times.patch). For the last two rows, `replace-key` and each withdrawal would have to write the notes again, reading what is withdrawn with the steward's key.
+
+A withdrawal on these tiny names took 1.2 to 1.4 s, where it took 0.4 to 1.1. It may wait 30 s for its notes, and reads every name. `audit` and a purge still worked, and `rescue` writes each note as a record without a name.
+Before it can be merged, it needs a seeded test, a decision on the steward's key as a grant, the manual's lines, and a new case for `time-goes-forward.py`, which now passes.
