@@ -68,7 +68,7 @@ Each case ran once on real processes, with a gateway that started after the with
 | The steward's key is replaced afterwards | | **move** |
 | A later withdrawal hides the version whose paths the note has | | **move** |
 
-So it narrows the bug further, and does not close it. It is kept as [a patch](../patches/steward-notes-times.patch). For the last two rows, `replace-key` and each withdrawal would have to write the notes again, reading what is withdrawn with the steward's key.
+So it narrows the bug further, and does not close it. It is kept as [a patch](../patches/steward-notes-times.patch) on `e99bcee1`. For the last two rows, `replace-key` and each withdrawal would have to write the notes again, reading what is withdrawn with the steward's key.
 
 A withdrawal on these tiny names took 1.2 to 1.4 s, where it took 0.4 to 1.1. It may wait 30 s for its notes, and reads every name. `audit` and a purge still worked, and `rescue` writes each note as a record without a name.
 Before it can be merged, it needs a seeded test, a decision on the steward's key as a grant, the manual's lines, and a new case for `time-goes-forward.py`, which now passes.
