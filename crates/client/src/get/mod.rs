@@ -27,6 +27,7 @@ use sectionstore_os::FileExt;
 use sectionstore_os::names::to_disk;
 use sectionstore_protocol::{Address, Hash};
 use tokio::sync::OnceCell;
+use tokio_util::task::TaskTracker;
 
 use self::half_file::{
     Locked, PARTIAL, Partial, end_of_hidden_name, half_files, half_files_below, plain_file_bytes,
@@ -462,7 +463,12 @@ impl<'a> Get<'a> {
 
         let spans = self.reader.data_spans(&link, 0..link.bytes);
         let ahead = self.window.most_chunks();
-        let filled = spans.try_for_each_concurrent(ahead, |span| self.fill(&partial, span)).await;
+        let jobs = TaskTracker::new();
+        let fill = |span| self.fill(&partial, &jobs, span);
+        let filled = spans.try_for_each_concurrent(ahead, fill).await;
+        // A chunk that fails stops no other's write. That would keep the half file locked, as if it were another run's.
+        jobs.close();
+        jobs.wait().await;
         if filled.as_ref().is_err_and(|it| is_takedown(it) || self.purpose != Purpose::Get) {
             // No later run will finish it, and this one may go on and take the sign away.
             self.leftovers().insert(partial.hidden.clone());
@@ -474,14 +480,19 @@ impl<'a> Get<'a> {
         .await
     }
 
-    async fn fill(&self, partial: &Arc<Partial>, span: Span) -> Result<(), Error> {
+    async fn fill(
+        &self,
+        partial: &Arc<Partial>,
+        jobs: &TaskTracker,
+        span: Span,
+    ) -> Result<(), Error> {
         let mut room = self.window.admit(span.bytes).await;
-        let (checked, written) = (partial.clone(), partial.clone());
         if span.offset + span.bytes > partial.found_bytes
-            || !blocking(move || checked.has(&span)).await?
+            || !on_disk(partial, jobs, move |it| it.has(&span)).await?
         {
             let bytes = room.carry(self.reader.data(&span, &(0..u64::MAX))).await?;
-            blocking(move || written.io(|file| file.write_all_at(&bytes, span.offset))).await?;
+            let write = move |file: &File| file.write_all_at(&bytes, span.offset);
+            on_disk(partial, jobs, |it| it.io(write)).await?;
         } else {
             self.ensure_public(&[span.address]).await?;
         }
@@ -499,6 +510,21 @@ impl<'a> Get<'a> {
         }
         Ok(())
     }
+}
+
+/// Does `work` on a thread that may block. It counts among the `jobs` until it has let go of `partial`, even if this is dropped.
+async fn on_disk<T: Send + 'static>(
+    partial: &Arc<Partial>,
+    jobs: &TaskTracker,
+    work: impl FnOnce(&Partial) -> Result<T, Error> + Send + 'static,
+) -> Result<T, Error> {
+    let (partial, job) = (partial.clone(), jobs.token());
+    blocking(move || {
+        let done = work(&partial);
+        drop((partial, job));
+        done
+    })
+    .await
 }
 
 /// Says whether it is new.

@@ -122,7 +122,8 @@ async fn no_order_of_runs_and_disks_loses_a_file_mixes_versions_or_hides_a_withd
             );
             for (number, (its, _)) in (1..).zip(&versions) {
                 let earlier = files(&out.join(format!("maps@{number}")));
-                assert!(earlier.iter().all(|(path, bytes)| its.get(path) == Some(bytes)), "{case}");
+                let wrong = earlier.iter().find(|(path, bytes)| its.get(*path) != Some(bytes));
+                assert_eq!(wrong.map(|(path, _)| path), None, "in maps@{number}, {case}");
             }
             let now = files(out);
             rescued.extend(now.values().cloned());
@@ -304,4 +305,25 @@ async fn an_output_without_its_log_is_taken_up_although_all_of_it_is_purged() {
     let events = rescue((&memory, &[]), Some(&second), &purged, out.path()).await;
     let is_named = |it: &_| matches!(it, Event::LeftOut(path, Cause::StillThere) if path.ends_with("box/letter"));
     assert!(events.iter().any(is_named) && out.path().join("maps/deed").exists(), "{events:?}");
+}
+
+/// Two chunks fill the window. So the third fails when one of them is on the disk, and the other is being written.
+#[tokio::test]
+async fn no_half_file_stays_of_a_file_whose_later_chunk_is_withdrawn_or_missing() {
+    let (memory, film) = (Memory::new(8 * MIB), random(16 * MIB + 1));
+    let link = save_files(&memory, &[("film".into(), film.clone())].into()).await;
+    let (version, end) =
+        (memory.save_version("maps", None, &link), Address::of_chunk(&film[16 * MIB..]));
+    memory.state().chunks.remove(&end);
+    let reader = memory
+        .reader()
+        .with_window(16 * MIB)
+        .with_filter(move |chunk| (chunk != end).then_some(()).ok_or(Error::TakenDown(chunk)));
+    for _ in 0..5 {
+        let out = tempdir().unwrap();
+        rescue((&memory, &[]), Some(&version), &[], out.path()).await;
+        assert_eq!(files(&out.path().join("maps")).into_keys().next(), None, "after a rescue");
+        reader.get(&link, &out.path().join("got"), |_| {}).await.unwrap_err();
+        assert_eq!(files(&out.path().join("got")).into_keys().next(), None, "after a get");
+    }
 }
