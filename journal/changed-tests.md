@@ -988,3 +988,4 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `no_long_stride_gets_into_a_ticket_before_it_is_delivered` | New contacts now reach the ticket by a minor step, so it demands the number 2 after those, and still 1 after each long step. | as strict: a long stride would give 1,000 or more |
 | `a_backup_that_overrules_purges_only_…`, `a_backup_that_lifts_a_later_notice_…`, `a_new_service_key_delivers_nothing_…` | Their backups outnumbered a withdrawal by signing offline, which its seals now prevent. The test raises the number itself, and demands the same. | as strict, though no command gives such a number any more unless the withdrawal has ended before its seals |
 | `a_backup_whose_change_of_key_a_purge_has_outranked_…` | It demanded a count of one purge, which seals now raise. It demands the purged chunk itself. Two tests of `steward sign` expect the new wording of that count. | as strict: the same ranks are demanded in other words |
+| `endless_new_keys_replace_the_endpoint_and_no_call_fails` | The member whose dials count the endpoints [could miss some](chance-failures.md#two-on-a-busy-machine-before-060). Each new key now waits for the member's next answer. The keys and the reads are the same, and it demands three replacements and not two. | not yet |

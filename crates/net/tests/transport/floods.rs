@@ -1,5 +1,6 @@
 //! One source that floods with many keys, and an honest stranger at another.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -292,15 +293,20 @@ async fn endless_new_keys_replace_the_endpoint_and_no_call_fails() {
     let mut node = Party::new(Config { handshakes: 4, ..config(0) }).await;
     let (peer, mut member) = (node.peer.clone(), Party::node(1).await);
     node.transport.set_members([member.peer.key].into());
+    let answered = Cell::new(0);
     let flood = async {
         for number in 0..12 {
             Party::new(flooder(number)).await.ping(&peer).await;
+            // Or the flood could use up an endpoint between two packets of the member's dial, which would not count it.
+            let before = answered.get();
+            until(|| answered.get() > before).await;
         }
     };
     let busy = async {
         loop {
             let reply = member.call(&peer, read(MIB)).await.unwrap();
             assert_eq!(reply.response, Response::Whole(bytes(MIB)));
+            answered.set(answered.get() + 1);
         }
     };
     node.serve_during(async {
@@ -311,7 +317,7 @@ async fn endless_new_keys_replace_the_endpoint_and_no_call_fails() {
     })
     .await;
     // Only a dropped endpoint frees the port for the next, so its tables have gone too.
-    assert!(member.transport.stats().dials >= 3, "the endpoint was not replaced twice");
+    assert!(member.transport.stats().dials >= 4, "the endpoint was not replaced three times");
 }
 
 #[tokio::test]
