@@ -75,3 +75,11 @@ By reading, these tests still depend on time. None was changed:
 
 A unit test of `audit --record` once found its own folder in use. It reopens the folder at once, and other tests in its program start processes, which share every open file for a moment. We infer that one held the lock.
 The record now unlocks before it closes, as the desk and `get` do. `the_folder_is_free_again_although_a_child_process_shares_its_lock` builds that case directly.
+
+## Two on a busy machine, before 0.6.0
+
+The seeded test of rescues was right: [the product left a half file](bugs/half-file-outlasts-a-failed-chunk.md). It had passed 48 runs under load, and failed every time once each write was followed by a pause.
+
+`endless_new_keys_replace_the_endpoint_and_no_call_fails` counted a node's endpoints by the dials of a member. Each of them takes only four handshakes, where a real one takes 100,000.
+On starved cores the flood used up the second and the third while the member's one dial got into neither, as the times of all replies show. So the test was at fault.
+It failed none of 160 runs with 32 at once on four cores, and 20 of 256 with 128 at once. Each new key now waits for the member's next answer, and none of 384 failed with 128 at once.

@@ -49,8 +49,8 @@ The 503 in a warm-up with 60 nodes was not reproduced, and its logs were gone. T
 
 ## Tests that failed once
 
-- `endless_new_keys_replace_the_endpoint_and_no_call_fails` counted too few dials. It then passed 60 times, and 50 without the change. The member may have missed an endpoint's short life.
-- `no_order_of_runs_and_disks_loses_a_file_mixes_versions_or_hides_a_withdrawn_one` found a file in an earlier version's folder that is not that version's, with seed 29. It then passed three times, and uses no connection. The cause is unknown.
+- `endless_new_keys_replace_the_endpoint_and_no_call_fails` counted too few dials. It then passed 60 times, and 50 without the change. The member [had missed two endpoints](../chance-failures.md#two-on-a-busy-machine-before-060).
+- `no_order_of_runs_and_disks_loses_a_file_mixes_versions_or_hides_a_withdrawn_one` found a file in an earlier version's folder that is not that version's, with seed 29. It then passed three times, and uses no connection. It was [a half file](../bugs/half-file-outlasts-a-failed-chunk.md).
 - `five_thousand_slow_readers_get_nobody_refused…` got 503s beside three other tests. It needs the cores to itself, and passed so.
 
 The change altered no existing test's limits, timing, workload or seed.

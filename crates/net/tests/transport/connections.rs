@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
+use std::time::Duration;
 
 use sectionstore_net::{Config, Transport};
 use sectionstore_protocol::io::CallError;
@@ -41,6 +42,26 @@ fn a_peer_that_restarts_is_reached_by_the_first_call() {
 #[test]
 fn a_peer_that_restarts_elsewhere_is_reached_by_the_first_call() {
     reach_again(false);
+}
+
+/// Open: journal/bugs/dead-connection-outlasts-its-calls.md. Each call ends before the silence is long enough for a new dial.
+#[test]
+#[should_panic(expected = "it is not dialled again")]
+fn a_peer_that_restarts_after_a_slow_handshake_is_reached_by_repeated_short_calls() {
+    let runtime = Runtime::new().unwrap();
+    let mut caller = runtime.block_on(Party::node(0));
+    let (first, peer) = process(config(1));
+    first.spawn(async { std::thread::sleep(Duration::from_secs(1)) });
+    runtime.block_on(caller.ping(&peer));
+    drop(first);
+    let (_second, peer) = process(Config { listen: peer.reach.sockets[0], ..config(1) });
+    let is_reached = (0..16).any(|_| {
+        runtime.block_on(async {
+            caller.begin_within(&peer, Request::Ping, Duration::from_millis(400));
+            caller.result().await.1.is_ok()
+        })
+    });
+    assert!(is_reached, "it is not dialled again");
 }
 
 /// A node that is paused, or has lost its disk, binds its port again in the same process.
