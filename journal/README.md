@@ -172,6 +172,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [intake.md](intake.md) | A congestion window for a gateway, and fewer hedges. |
 | [people-first.md](people-first.md) | One gate that refuses a gateway's heaviest readers, and no hedges past the knee. |
 | [measurements.md](measurements.md) | The runs that the page on performance showed up to 0.3.0. |
+| [earlier-figures.md](earlier-figures.md) | The figures of earlier commits that the manual showed until 0.6.0. |
 | [before-the-release.md](before-the-release.md) | The figures that the manual showed between 0.3.0 and 0.4.0. |
 | [release-timings.md](release-timings.md) | Timing 0.4.0 beside earlier releases and Kubo, with every run. |
 | [slow-links.md](slow-links.md) | What filled slow links when a crowd joined. |

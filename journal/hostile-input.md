@@ -96,7 +96,7 @@ if we reset it. A peer can always bring that about, so a connection is now close
 **Lanes and made-up links** were added later: junk and 2,250 idle connections for the node's TCP port, and 562 requests at a
 time for links that do not exist. The last got honest readers 503 from the gateway's new queue (30 s, `--strangers 8`). A
 limit for each source would cripple a gateway behind a proxy, so a greedy source loses its requests only while a modest one
-is held up (`gateway/content/fairness.rs`; the limit was not built). Then a whole `lab flood` had no failure in 114 reads, with 157,000
+is held up (`gateway/content/fairness.rs`, which [the gate](people-first.md) has since replaced; the limit was not built). Then a whole `lab flood` had no failure in 114 reads, with 157,000
 lanes and 933,000 HTTP connections. The node peaked at 139 MiB and the gateway at 300. A read from the elder took 1.2 s in
 the median and 2.1 s at worst, under a load of 45 to 75. Most of the gateway's reads were from its cache, and its worst took 79 ms.
 

@@ -1,7 +1,8 @@
 # A congestion window for a gateway
 
-All of a gateway's fetches pass one window, which shrinks while its own threads lag. Only a flood, or an overload that lasts, gets requests refused ([the present rule](#the-attack)).
+All of a gateway's fetches pass one window, which shrinks while its own threads lag. Only a flood, or an overload that lasts, gets requests refused ([the rule of that time](#the-attack)).
 Far past capacity, admitted reads now take a quarter of a second, where they took three to seven.
+**The window now lives in `gateway/admission/`,** and [people-first.md](people-first.md) has today's rule for refusing.
 
 ## The problem
 

@@ -2,6 +2,7 @@
 
 A gateway has only so many fetches under way for each node, and queues the rest. Once anyone has waited half a second, a new request is
 answered from the cache or gets 503 at once. In an overload it then served 2,414 MB/s, where it had served 594.
+**The rule for refusing has since been replaced** by [one gate that serves people first](people-first.md).
 
 **The problem.** A gateway's only bound was its memory: 512 records at a time, and a second's wait for a place. Offered more
 than it could serve, it asked 16 nodes for 1,024 chunks at once, while each has room to send 21. A node reads and hashes a

@@ -75,7 +75,7 @@ homes of 2 to 10 Mbit/s left. **No reader can help those.** So the test keeps to
 
 A gateway's bounds grew with the nodes, so among hundreds nothing bounded its own queue. At 60 reads a second on one core, the old reader had a p50 of 2,166 ms and one miss.
 **We had guessed that fewer hedges would cure that. The new reader alone had 3,070 ms and 22 misses.** Now a read does not start afresh while its sources are sending, and a gateway refuses new
-requests while each of its last 16 chunks has taken over 400 ms (`gateway/backlog.rs`).
+requests while each of its last 16 chunks has taken over 400 ms (`gateway/backlog.rs`, which [the gate](people-first.md) has since replaced).
 
 **That sheds load, and does not keep the other reads fast.** With `lab reads --mixed --nodes 150 --records 100 calm,rate=80,cores=1,seconds=12,warm=4`:
 

@@ -145,3 +145,5 @@ A run at seed 91001 was stopped before its first fault, as other tests starved i
 So copies would need 77% of those links for all three minutes. The best that a full link has given to chunks is two thirds, [at 30 KB/s](joiners.md#the-third-attempt).
 
 In the simulator, the busiest elder still sends 15 KB/s under a limit of 10, as it did before.
+
+**Late proofs.** A member calls off a late proof of its own section if a ping shows the same generation and contacts, and nobody has told of a fork. On slow links such proofs would crowd repair out.

@@ -8,7 +8,7 @@ Of 700 requests 624 got 503, none sooner than after 4.6 s, and 227 after 20 s. T
 **Cause.** A gateway was at its capacity only while a request waited for its turn to fetch. But a fetch gives up its turn after two seconds, and goes on without one, so that missing chunks hold up no others.
 So 32 MiB of new fetches began each second in a small network, however little arrived, and nobody waited.
 
-**Fix** (`gateway/backlog.rs`). The gateway counts all that is under way, with or without a turn. It is also at its capacity in two more cases:
+**Fix** (`gateway/backlog.rs`, which [the gate](../people-first.md) has since replaced). The gateway counts all that is under way, with or without a turn. It is also at its capacity in two more cases:
 
 - **The links are slow.** Five of the last nine chunks to arrive took over 2 s, and more is under way than arrives in 5 s, and than 512 KiB for each node. No fetch counts as more than that, so a few large downloads are no overload.
 - **Nothing arrives,** and 12 MiB for each node are under way. That takes more fetches than to fill the turns.
