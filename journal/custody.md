@@ -149,3 +149,7 @@ is from before. With the fix, three spares have 71% (67–75) after 5% under Ret
   in every section after over 99.9% of the random drops of 2% of the nodes. After 5% that is about 98.8%, and nearly all the misses are a lost quorum ([large drops](bugs/large-drops.md)).
   With 4 spares it is over 99% after 2%, and 84 to 96% after 5%. With 3 spares it is about 90 to 98% after 2%, and with 2 spares 24 to 71% ([custody](custody.md)). That is the real custody code in a simulation
   with no readers, after four days in which to collect extra copies. The checker's nodes hold megabytes, so it tests the rules and not that limit.
+
+## From the manual
+
+A deletion that fails is tried again. If a disk with free bytes takes no more files, what the node has counts as its capacity for 15 s, and for four times as long each time that this recurs, up to a day.

@@ -56,3 +56,36 @@ Eight gateways with caches served 2,000 reads a second. Records were 16 KiB, and
 | their p99 | 169 ms calm, at most 193 under churn, 328 in the cut and 234 after it |
 | sections without a quorum | two, for up to 49 s of the cut |
 | an adult; an elder | 0.34% of a core and 8.2 MiB; 0.56% and 10.8 MiB |
+
+## More from 5,600 homes
+
+This is the run of `4d170276` in [docs/scale.md](../docs/scale.md#reads-from-5600-mixed-homes).
+
+- **250 reads a second through one gateway are not shown.** Its machine took in about 300 MB/s, or 140 reads, and 13% of all packets were late. The gateway itself used 2.6 cores. From 48 reads a second on, it took 9 to 12 processor seconds for a GiB in calm phases.
+- **Of five gateways, one caused all the failures and the slow tail under churn.** Its machine was short of processor time. Under churn the other four had a p99 of 322 to 451 ms. After the loss they failed no read, with a p99 of 474 to 515.
+- **In the blackout the library twice failed to read one saved chunk.** No timed read failed. Two fifths of the nodes were abroad.
+
+| from the same run | |
+|---|---|
+| sections that lost their quorum in the sudden loss | 0 of 64. All 560 dead were removed within 23 s. |
+| promise 5 | Held at both censuses, 150 s after the loss and the return. 30 s after the loss, 13 chunks were short of a holder. |
+| newcomers under churn | All 90 were adults within 20 s of its end. |
+| reads by name, through the blackout and the return | 1,146, and none failed. p99 was 1.7 s, and 4.0 s at a gateway that started in the dark. |
+| writes begun after the return | None failed. p99 was 13 s in the first minute. |
+| uploads through one gateway, 64 of 2 MiB at a time | 100 MB/s, and none failed. Void: its machine was nearly full. |
+
+## Kubo's settings
+
+Kubo had TCP BBR, no DHT, a connection from its gateway to every node, and blocks of 64 KiB. Those gave the best p99 in trials among 50 homes: 3,507. Blocks of 256 KiB gave the best p50: 1,087.
+
+## Idle gateways and routers
+
+The command is `lab --binary BINARY reads --mixed --records 200 ROW`.
+The next rows had `--nodes 60` on six shared cores.
+
+| ROW | | 0.4.0 | 0.3.0 | aim |
+|---|---|---|---|---|
+| `idle,pause=310,seconds=20` | p50 | 211, 202 | 197, 172, 173 | 220: met |
+| | p99 | 572, 722 | 621, 492, 402 | 400: **missed** |
+| `calm,routers,seconds=30` | p99 | 295, 488, 354 | 587, 456, 358 | |
+| `restarted,routers,times=2` | p99 | 285, 575, 331 | 723 | 550: **missed once** |

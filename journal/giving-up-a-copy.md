@@ -71,3 +71,10 @@ What held:
 
 
 A node asks the holders whether they have its extra copies, and sends those that fewer than three have. If only three say so, it asks again after three to five minutes, and then sends the chunk to one that still lacks it. It does so for chunks of any section, and also while it is no member. If they would refuse one as revoked, it sends it with a voucher, and else gives it to any adult that misses it. For that, a member keeps the vouchers of two other holders for each copy in its journal.
+
+## From the manual
+
+A prover first checks all of its copy and its stamp, so each proof costs a read of the whole chunk. A prover of 0.4.0 or earlier checks only 16 KiB.
+A split, a merge, a restart or a rest voids proofs. A leaver asks again for those that are over ten minutes old when it could go. Each time that this holds it up, the limit
+grows fourfold, so that a large share is proved in the end. Another section gives no byte of a withdrawn chunk. So a node deletes such a stray only for room, and only once
+all five holders have checked their copies and sent the stamp.

@@ -101,3 +101,12 @@ That is also so after `--force` or `--sign`, if the section has not obeyed the l
 Nodes that come back with undone versions announce them again by themselves, under their old numbers, unless the name has skipped those. So publish nothing to the name while they may yet return.
 If they are gone, `sectionstore bring-back RECORD --ticket T` does the same, as long as nobody has published since. It needs no grant. Give it only a version that was decided, as any other would give its number a second meaning. `RECORD` is in the JSON of `ls`, `log` and `put`, and in the log of a gateway that
 has seen the name go back, or of a node whose versions stay out. If it fails, it lists their links, and `cp LINK NAME` makes the same content the next version.
+
+## From the manual
+
+| invariant | rule | reason |
+|---|---|---|
+| A re-founding outranks the elders that it deposes. | Re-founding n starts at generation n × 10⁹, and elders cannot count past such a multiple. | A map can obey it without knowing what it replaces. |
+| An address has one owner. | A section that has merged past a re-founding stops until it is re-founded whole. | It cannot give up a part. |
+| `NAME@N` never leads to other bytes. | New versions count from n × 2³⁰ + 1, also those of new names. | The old elders may have acknowledged versions unseen, but not 2³⁰ of them. |
+| Undone versions return with their nodes. | A returning node offers each version that its name lacks (`node/undone.rs`). | A version needs no key to be decided again, until a new one skips its number. |

@@ -86,3 +86,7 @@ These hold in 0.4.0. [docs/commands.md](../docs/commands.md) has what users need
 
 Without `--into`, `put` then lists the link in the grant's register, so that `audit` would miss the record. If that takes over 3 s (up to 30 s after a long `put`), it warns, gives
 `"listed": false` in its JSON, and still succeeds. The link then waits on disk, and goes with a later `put`.
+
+## From the manual
+
+A gateway sends its notes every 30 s and at a stop, and `put` for up to 10 s before it exits. Notes that are left over go with that grant's next sending, or with another's once it is revoked or its register is broken.

@@ -147,3 +147,15 @@ So copies would need 77% of those links for all three minutes. The best that a f
 In the simulator, the busiest elder still sends 15 KB/s under a limit of 10, as it did before.
 
 **Late proofs.** A member calls off a late proof of its own section if a ping shows the same generation and contacts, and nobody has told of a fork. On slow links such proofs would crowd repair out.
+
+## From the manual
+
+On a full link, each look into a delay causes more delay. So a node with a limit takes the others to be as slow, and waits longer:
+
+| a node waits this much longer | at 2 Mbit/s | at 10 KB/s |
+|---|---|---|
+| before it doubts a holder that lacks a chunk, reports it to the elders, or asks the whole section for a chunk | 3 s | 60 s |
+| between two lookups of another section for its extra copies, unless it is leaving or is no member | 3 s | 80 s |
+
+For three minutes after an adult has gone, a node whose upload limit is taken by holders' copies fetches no spares, and reports no late holder.
+On a full link, adults' lists get half as much as holders' copies, and newcomers' lists an eighth ([why](crowds.md)).
