@@ -31,7 +31,7 @@ Nine dials in ten for a death carried reports, so collecting only the votes woul
 `lab events`, with 100 nodes on four cores, and with [fewer repeats](repeats.md). Builds kept the machine's load at 100 to 400. Commas separate runs. The first overrated idling, which the lab takes off, so its figures are too low, and one is below zero.
 0.5.0 was measured on an idle machine and not in turn with this, so its processor seconds do not compare well. **This is not yet three runs in turn.**
 
-| event | MB: 0.5.0 | now | handshakes: 0.5.0 | now | the busiest node's KB: 0.5.0 | now | processor s in all: 0.5.0 | now |
+| event | MB: 0.5.0 | patch | handshakes: 0.5.0 | patch | the busiest node's KB: 0.5.0 | patch | processor s in all: 0.5.0 | patch |
 |---|---|---|---|---|---|---|---|---|
 | a join | 14.2 | 6.0, 6.2 | 1,284 | 260, 309 | 515 | 600, 443 | 11.0 | 5.9, 6.6 |
 | an adult dies | 14.3 | 4.1, 4.7 | 1,275 | -75, 206 | 495 | 511, 491 | 11.3 | 0.4, 5.3 |

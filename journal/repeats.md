@@ -32,7 +32,7 @@ All runs had 100 real nodes and 43 elders on one core of a machine with a load o
 
 No healthy node was removed in either. **The aim of 15 s for each event is missed.** An event still needs 1,100 to 3,000 handshakes, and 6 to 58 s of the core.
 
-Growing to 100 nodes on that core, 24 at a time, took 126, 114 and 163 s before, and 116 s after. With two patches that were not kept, it took 93 and 110 s. So this machine met the aim of 180 s already. In the run of 163 s, tests shared the core for a minute.
+Growing to 100 nodes on that core, 24 at a time, took 126, 114 and 163 s before, and 116 s after. With two patches that were not kept, it took 93 and 110 s. So that machine met the aim of 180 s already. In the run of 163 s, tests shared the core for a minute.
 
 ## What went wrong
 
