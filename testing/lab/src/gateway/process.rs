@@ -29,8 +29,6 @@ const PATIENCE: Duration = Duration::from_secs(90);
 
 pub struct GatewayProcess {
     pub http: Gateway,
-    /// The same, called from another address. A gateway is slower for one that has asked for a missing link.
-    pub apart: Gateway,
     chunk_bytes: usize,
     pub process: Child,
 }
@@ -67,8 +65,7 @@ impl GatewayProcess {
         command.arg("--map-dir").arg(out.join(map)).stdout(log.try_clone()?).stderr(log);
         let http = Gateway::new(&url, Some(TOKEN), Routes::default());
         let chunk_bytes = ticket.genesis.params.chunk_bytes();
-        let apart = http.called_from([127, 0, 1, 1].into());
-        Ok(Self { http, apart, chunk_bytes, process: Child::spawn(&mut command)? })
+        Ok(Self { http, chunk_bytes, process: Child::spawn(&mut command)? })
     }
 
     /// Ends it as its operator would, so that it closes its connections and saves what it has learnt.

@@ -10,6 +10,7 @@ mod host;
 mod plant;
 mod reader;
 mod script;
+mod times;
 mod usage;
 
 use std::collections::BTreeSet;
@@ -67,6 +68,12 @@ pub struct Plan {
     /// The share of those that are of any record. The others favour popular ones
     #[arg(long, default_value_t = 0.2)]
     crawled: f64,
+    /// Only so many records are popular [default: all]
+    #[arg(long, value_parser = at_least_one)]
+    popular: Option<usize>,
+    /// For each read of a planted record, so many new scans of 1 MiB are uploaded, up to 1
+    #[arg(long, default_value_t = 0.0)]
+    uploads: f64,
     /// Other operations each second, beside each gateway. Three in ten are writes
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,

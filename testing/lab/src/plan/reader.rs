@@ -3,7 +3,8 @@
 //! A record is [`PAGES`] pages or two scans in a row, so its link follows from its number. Only
 //! full chunks make a file that way, so where chunks are longer than pages, each page is a record.
 //! Reads arrive at random whether or not earlier ones are answered, and are timed from when they
-//! were due. Most are of popular records, and a crawler reads any.
+//! were due. Most are of popular records, and the others of any. Planted records are read from
+//! thousands of addresses, so that the gateway takes the readers for people.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +23,7 @@ use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
 use super::script::Kind;
+use super::times::Times;
 use super::usage::{self, Look, Meter};
 use super::{Phase, Plan, Share, last_fetch, until};
 use crate::gateway::GatewayProcess;
@@ -29,6 +31,7 @@ use crate::load::names::Names;
 use crate::load::recorded::{CLIENTS, RecordedLoad, TRIES};
 use crate::observer::Observer;
 use crate::process::number_after;
+use crate::reads::{PEOPLE, address};
 use crate::recorder::Recorder;
 
 const PAGES: usize = 3;
@@ -40,6 +43,10 @@ const SKEW: f64 = 0.9;
 const RUSHERS: usize = 256;
 /// Reads under way, beyond which more are misses.
 const UNDER_WAY: usize = 8192;
+/// The addresses of a crawl.
+const CRAWLERS: u32 = 64;
+/// The seeds of uploads, far above those of planted scans.
+const UPLOADS: std::ops::Range<u64> = SCANS.start.midpoint(SCANS.end)..SCANS.end;
 /// Links that are worked out at once, each with its record in memory.
 const LINKS_AT_ONCE: usize = 16;
 /// The folder of the map for a `stale` phase.
@@ -54,6 +61,7 @@ struct Reader<'a> {
     /// Of the planted records. Working one out takes milliseconds, which no read should include.
     links: Vec<String>,
     under_way: Arc<Semaphore>,
+    times: Times,
 }
 
 pub fn play(share: &Share) -> Result<()> {
@@ -71,10 +79,12 @@ pub fn play(share: &Share) -> Result<()> {
         let mut rng = fastrand::Rng::with_seed(!share.plan.seed ^ share.number as u64);
         let (gateway, recorder) = (share.gateway("map")?, share.recorder.clone());
         let load = RecordedLoad::new(clients, gateway, kit.grant.clone(), recorder, rng.u64(..));
-        let meter = tokio::spawn(measure(load.clone(), share.recorder.clone(), share.start));
+        let times = Times::create(&share.out)?;
+        let meter =
+            tokio::spawn(measure(load.clone(), share.recorder.clone(), times.clone(), share.start));
         let under_way = Arc::new(Semaphore::new(UNDER_WAY));
         let (mut reader, mut is_loaded) =
-            (Reader { share, load, rng, records: 0, links: Vec::new(), under_way }, false);
+            (Reader { share, load, rng, records: 0, links: Vec::new(), under_way, times }, false);
         let mut histories = Vec::new();
         for ((phase, span), nth) in phases {
             if share.plan.has_homes() && matches!(phase.kind, Kind::Census | Kind::Finish) {
@@ -111,6 +121,10 @@ pub fn play(share: &Share) -> Result<()> {
                 Kind::Rush if share.number < phase.number => reader.rush(span).await?,
                 Kind::Finish => reader.finish(&observer, span).await?,
                 Kind::New => reader.arrivals(phase, reader.once_ready(span).await).await,
+                Kind::Crawl => {
+                    tokio::spawn(reader.crawl(phase.number, span));
+                    reader.arrivals(phase, span).await;
+                }
                 _ if wants_load => reader.arrivals(phase, span).await,
                 _ => {}
             }
@@ -197,13 +211,68 @@ impl Reader<'_> {
             if self.records == 0 || due >= span.end as f64 {
                 return;
             }
-            let skew = if self.rng.f64() < self.share.plan.crawled { 0.0 } else { SKEW };
+            let Plan { crawled, popular, uploads, .. } = *self.share.plan;
+            let popular = popular.map_or(self.records, |popular| popular.min(self.records));
+            let (skew, records) =
+                if self.rng.f64() < crawled { (0.0, self.records) } else { (SKEW, popular) };
             // The inverse of the distribution, as if ranks were continuous.
-            let top = (self.records as f64 + 1.0).powf(1.0 - skew);
+            let top = (records as f64 + 1.0).powf(1.0 - skew);
             let rank = (1.0 + self.rng.f64() * (top - 1.0)).powf(1.0 / (1.0 - skew)) as usize;
-            let read = self.read(rank.clamp(1, self.records) - 1, due as Millis);
+            let read = self.read(rank.clamp(1, records) - 1, due as Millis);
             sleep(until(due as Millis)).await;
             tokio::spawn(read);
+            if uploads > 0.0 && !self.links.is_empty() && self.rng.f64() < uploads {
+                self.upload(due as Millis);
+            }
+        }
+    }
+
+    fn upload(&mut self, due: Millis) {
+        let (load, times, seed) = (self.load.clone(), self.times.clone(), self.rng.u64(UPLOADS));
+        let permit = self.under_way.clone().try_acquire_owned();
+        tokio::spawn(async move {
+            let is_saved = permit.is_ok() && load.write(None, seed, false, false).await;
+            times.request("upload", due, (!is_saved).then_some("not saved"));
+        });
+    }
+
+    /// Asks for `rate` records a second, whatever the answers. The judge gets only the wrong ones,
+    /// as its figures are of people's reads.
+    fn crawl(&mut self, rate: usize, span: Span) -> impl Future<Output = ()> + use<> {
+        let (gateway, links, mut rng) = (self.load.gateway(), self.links.clone(), self.rng.fork());
+        let (times, recorder) = (self.times.clone(), self.share.recorder.clone());
+        let under_way = Arc::new(Semaphore::new(UNDER_WAY));
+        async move {
+            let dues = (0..).map(|nth| span.start + nth * 1000 / rate as u64);
+            for due in dues.take_while(|due| *due < span.end && !links.is_empty()) {
+                sleep(until(due)).await;
+                let Ok(permit) = under_way.clone().try_acquire_owned() else {
+                    times.request("crawl", due, Some("not sent"));
+                    continue;
+                };
+                let http = gateway.http.called_from(address(128, rng.u32(..CRAWLERS)).into());
+                let record = rng.usize(..links.len());
+                let (link, times, recorder) =
+                    (links[record].clone(), times.clone(), recorder.clone());
+                tokio::spawn(async move {
+                    let answer = GatewayProcess::read_link(&http, &link, None).await;
+                    let read = read_of(&Vec::from_iter(scans_of(record)), due, answer);
+                    times.read("crawl", &read);
+                    let is_honest = match read.answer {
+                        Answer::Bytes { hash, length, cut } => {
+                            let whole = content::file(read.seeds());
+                            let part = if cut { whole.get(..length) } else { Some(&*whole) };
+                            part.is_some_and(|part| content::hash(part) == hash)
+                        }
+                        Answer::Error(_) => true,
+                        Answer::NotFound | Answer::TakenDown => false,
+                    };
+                    if !is_honest {
+                        recorder.add(Event::Read(read));
+                    }
+                    drop(permit);
+                });
+            }
         }
     }
 
@@ -249,26 +318,36 @@ impl Reader<'_> {
         let pages = Vec::from_iter((0..each).map(|nth| plan.page(record * each + nth)));
         let (gateway, recorder) = (self.load.gateway(), self.share.recorder.clone());
         let permit = self.under_way.clone().try_acquire_owned();
-        let link = self.links.get(record).cloned();
+        let (link, times) = (self.links.get(record).cloned(), self.times.clone());
         let scans = link.is_some().then(|| scans_of(record));
         async move {
             let seeds: Vec<_> = scans
                 .map_or_else(|| pages.into_iter().map(|page| page()).collect(), Vec::from_iter);
             let answer = match (&permit, link) {
-                (Ok(_), Some(link)) => GatewayProcess::read_link(&gateway.apart, &link, None).await,
+                (Ok(_), Some(link)) => {
+                    let person =
+                        gateway.http.called_from(address(1, fastrand::u32(..PEOPLE)).into());
+                    GatewayProcess::read_link(&person, &link, None).await
+                }
                 (Ok(_), None) => gateway.read(&content::file(seeds.iter().copied()), None).await,
                 (Err(_), _) => Ok(Answer::Error("too many reads under way".into())),
             };
-            recorder.add(Event::Read(Read {
-                seed: seeds[0],
-                rest: seeds[1..].into(),
-                range: None,
-                by_gateway: true,
-                span: Span::since(start),
-                due: false,
-                answer: answer.unwrap_or_else(|error| Answer::Error(format!("{error:#}"))),
-            }));
+            let read = read_of(&seeds, start, answer);
+            times.read("read", &read);
+            recorder.add(Event::Read(read));
         }
+    }
+}
+
+fn read_of(seeds: &[u64], start: Millis, answer: Result<Answer>) -> Read {
+    Read {
+        seed: seeds[0],
+        rest: seeds[1..].into(),
+        range: None,
+        by_gateway: true,
+        span: Span::since(start),
+        due: false,
+        answer: answer.unwrap_or_else(|error| Answer::Error(format!("{error:#}"))),
     }
 }
 
@@ -276,7 +355,7 @@ fn scans_of(record: usize) -> impl Iterator<Item = u64> {
     SCANS.skip(record * SCANS_EACH).take(SCANS_EACH)
 }
 
-async fn measure(load: Arc<RecordedLoad>, recorder: Recorder, start: Millis) {
+async fn measure(load: Arc<RecordedLoad>, recorder: Recorder, times: Times, start: Millis) {
     let mut meter = Meter::default();
     loop {
         let wait = usage::EVERY_MS - now().saturating_sub(start) % usage::EVERY_MS;
@@ -289,6 +368,7 @@ async fn measure(load: Arc<RecordedLoad>, recorder: Recorder, start: Millis) {
                 continue;
             }
         };
+        times.metrics(gateway.process.process(), &metrics);
         let mut look = Look::at("Gateway", gateway.process.process());
         let total = |name| number_after(&metrics, &format!("sectionstore_{name}_total "));
         let count = |name| (name, total(name).unwrap_or(0.0));

@@ -21,6 +21,7 @@ With @READSxGATEWAYS at its end, only so many gateways read records, each at tha
            about N. Then all nodes restart, and their disks are watched from there on. It
            must come right after the growth, which then kills no node. There is no load
   calm     load, which also runs in all that follow here, and in `grow` after the first
+  crawl=N  beside the reads, 64 addresses ask each gateway for N planted records a second
   churn=N  N nodes are killed, and as many join
   storm=N  N nodes are killed; with storm=N+J, J nodes join meanwhile
   off=N    N nodes are switched off at once, and come back with their disks at the end
@@ -58,6 +59,7 @@ pub enum Kind {
     Fill,
     Plant,
     Calm,
+    Crawl,
     Churn,
     Storm,
     Off,
@@ -91,7 +93,8 @@ impl FromStr for Phase {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        use Kind::{Churn, Cut, Dark, Fill, Grow, Loss, Off, Plant, Rush, Stale, Storm, Wipe};
+        use Kind::{Churn, Crawl, Cut, Dark, Fill, Grow, Loss, Off, Plant, Rush};
+        use Kind::{Stale, Storm, Wipe};
         let (text, reads) = text.split_once('@').map_or((text, None), |(a, b)| (a, Some(b)));
         let reads = reads.map(|reads| {
             let (rate, gateways) = reads.split_once('x').context("write @READSxGATEWAYS")?;
@@ -104,8 +107,10 @@ impl FromStr for Phase {
         let joins = joins.parse()?;
         let (kind, number) =
             (Kind::from_str(kind, false).map_err(anyhow::Error::msg)?, number.parse()?);
-        let is_counted =
-            matches!(kind, Grow | Fill | Plant | Churn | Storm | Off | Dark | Wipe | Loss | Rush);
+        let is_counted = matches!(
+            kind,
+            Grow | Fill | Plant | Churn | Storm | Off | Dark | Wipe | Loss | Rush | Crawl
+        );
         let is_fit = is_counted == (number > 0) || matches!(kind, Cut | Stale);
         ensure!(is_fit, "see --help for the phases that take a number");
         ensure!(joins == 0 || matches!(kind, Storm | Wipe), "only storm and wipe take joins");
@@ -286,6 +291,14 @@ mod tests {
             dark[host] += 1;
         }
         assert_eq!((dark, plan.phases[3].to_string()), ([55; 3], "dark=165@62x1".into()));
+    }
+
+    #[test]
+    fn a_crawl_needs_a_rate_and_touches_no_node() {
+        let line = "fleet --kit k --out o --data d --phases grow=9:1,crawl=300:9@62x1";
+        let plan = Plan::parse_from(line.split(' '));
+        assert_eq!((plan.moves().count(), plan.phases[1].number), (9, 300));
+        assert!("crawl:9".parse::<Phase>().is_err());
     }
 
     #[test]

@@ -24,6 +24,7 @@ use std::{env, iter};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 
+pub(crate) use self::people::{PEOPLE, address};
 use self::row::{ALL, Kind, Row};
 use self::stage::Stage;
 use self::tally::{HEADER, Tally};

@@ -15,7 +15,7 @@ use crate::load::Trace;
 use crate::wait::sleep_until;
 use crate::{Gateway, Record, Victims};
 
-const PEOPLE: u32 = 2000;
+pub(crate) const PEOPLE: u32 = 2000;
 /// A school behind one address reads as much as so many people.
 const SCHOOL: usize = 200;
 /// How long people read before the crawl, and again once the gateway should have recovered from it.
@@ -188,7 +188,7 @@ fn people(gateway: &Gateway, seed: u64) -> Vec<Gateway> {
 }
 
 /// The `number`th address from 127.`first`.0.1 on. No two share a network of 256, by which a gateway might group them.
-fn address(first: u8, number: u32) -> Ipv4Addr {
+pub(crate) fn address(first: u8, number: u32) -> Ipv4Addr {
     (Ipv4Addr::new(127, first, 0, 1).to_bits() + (number << 8)).into()
 }
 
