@@ -83,3 +83,7 @@ The seeded test of rescues was right: [the product left a half file](bugs/half-f
 `endless_new_keys_replace_the_endpoint_and_no_call_fails` counted a node's endpoints by the dials of a member. Each of them takes only four handshakes, where a real one takes 100,000.
 On starved cores the flood used up the second and the third while the member's one dial got into neither, as the times of all replies show. So the test was at fault.
 It failed none of 160 runs with 32 at once on four cores, and 20 of 256 with 128 at once. Each new key now waits for the member's next answer, and none of 384 failed with 128 at once.
+
+## A node that is an adult for a fifth of a second
+
+`a_copy_of_the_stock_has_no_volunteers_key_and_a_displaced_volunteer_gets_a_new_invite` waited for its node's status to say "Adult". In two runs of three that node's address ranks for a seat, which it takes 220 ms after its promotion. The test then passed only if it had looked in time. It now takes "Elder" too, as the other tests do.

@@ -999,3 +999,4 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `a_network_splits_at_64_merges_and_shrinks_to_five_nodes_with_its_chunks` | Its client had to find five living nodes among the 130 that it knew with one lookup, which asks 40 by chance. That [fails one time in six](collector.md#tests) on any build (calculated). A new client now reads every chunk at the first try, and the old one may take five tries for its first read. **That is laxer for the old client.** | laxer, and undone: the test is as it was, and the lookup is mended |
 | The scenarios, plants and model for collected votes | They went with [that code](collector.md#why-votes-go-to-all-again). The half of `collectors_cannot_make_an_elder_look_silent` that withholds proposals is now an expected failure, as [0.5.0's rules fail it too](bugs/proposers-frame-an-elder.md). None was in a release. | changed by the independent test, and not judged by another |
 | `endless_new_keys_replace_the_endpoint_and_no_call_fails` | The member whose dials count the endpoints [could miss some](chance-failures.md#two-on-a-busy-machine-before-060). Each new key now waits for the member's next answer. The keys and the reads are the same, and it demands three replacements and not two. | as strict, by an independent reading: every call must still succeed, through one more replacement. Two replacements during one dial happened only by chance. |
+| `a_copy_of_the_stock_has_no_volunteers_key_…` | Its node could [take a seat before the test saw it as an adult](chance-failures.md#a-node-that-is-an-adult-for-a-fifth-of-a-second). An elder now counts as an adult, which it is. | not yet |

@@ -222,7 +222,8 @@ fn a_copy_of_the_stock_has_no_volunteers_key_and_a_displaced_volunteer_gets_a_ne
     eve.says("in use by another node")?;
     drop(ada);
     wait_until("the other node to take the address", || {
-        Ok(shell.json("node status --dir eve")?["standing"] == "Adult")
+        let status = shell.json("node status --dir eve")?;
+        Ok(status["standing"] == "Adult" || status["standing"] == "Elder")
     })?;
     let new = wait_for("a new invite", || invite(&shell, &urls[0], replace))?;
     shell.refuses(&format!("node --dir ada --invite {new}"), "choose another folder");
