@@ -997,6 +997,6 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `brief_silences_towards_one_elder_after_another_do_not_add_up`, `the_reports_of_elders_that_restart_and_so_take_nothing_back_do_not_add_up` | The liar kept the reports that were sent to it, and a young report now goes only to a collector. So it got none, and the test stopped before its attack. It now gets every report, whoever that is sent to. Times, seeds and assertions are the same. | stricter: the liar gets at least what it got |
 | `repair_is_in_time_on_slow_uplinks_that_would_carry_it_in_two_minutes` | It was an expected failure, and passes with the collector. Its guard against more than two late seeds has gone, as it now allows none. | stricter, and no luck: none of 46 runs at seeds 0 to 47 is late, though the slowest takes 174 s of 180. The bug stays open, as real processes are still late |
 | `a_network_splits_at_64_merges_and_shrinks_to_five_nodes_with_its_chunks` | Its client had to find five living nodes among the 130 that it knew with one lookup, which asks 40 by chance. That [fails one time in six](collector.md#tests) on any build (calculated). A new client now reads every chunk at the first try, and the old one may take five tries for its first read. **That is laxer for the old client.** | laxer, and undone: the test is as it was, and the lookup is mended |
-| The scenarios, plants and model for collected votes | They went with [that code](collector.md#why-votes-go-to-all-again). The half of `collectors_cannot_make_an_elder_look_silent` that withholds proposals is now an expected failure, as [0.5.0's rules fail it too](bugs/proposers-frame-an-elder.md). None was in a release. | changed by the independent test, and not judged by another |
+| The scenarios, plants and model for collected votes | They went with [that code](collector.md#why-votes-go-to-all-again). The half of `collectors_cannot_make_an_elder_look_silent` that withholds proposals is now an expected failure, as [0.5.0's rules fail it too](bugs/proposers-frame-an-elder.md). None was in a release. | An independent reading: **laxer in one point, and rightly so otherwise.** Withheld proposals were survived at one seed, and may now unseat an elder. That is listed as an open bug; that 0.5.0's rules fail too was not run again. For old disks it is stricter: the model allows no contradiction and no fork while one elder answers truly, and the new scenario hides a vote at five elders. The other scenarios and the three plants tested code that has gone, but the new scenario has no plant. The count of pairs now covers only reports, and demands over 800 of protocol 5, not all 903. |
 | `endless_new_keys_replace_the_endpoint_and_no_call_fails` | The member whose dials count the endpoints [could miss some](chance-failures.md#two-on-a-busy-machine-before-060). Each new key now waits for the member's next answer. The keys and the reads are the same, and it demands three replacements and not two. | as strict, by an independent reading: every call must still succeed, through one more replacement. Two replacements during one dial happened only by chance. |
-| `a_copy_of_the_stock_has_no_volunteers_key_…` | Its node could [take a seat before the test saw it as an adult](chance-failures.md#a-node-that-is-an-adult-for-a-fifth-of-a-second). An elder now counts as an adult, which it is. | not yet |
+| `a_copy_of_the_stock_has_no_volunteers_key_…` | Its node could [take a seat before the test saw it as an adult](chance-failures.md#a-node-that-is-an-adult-for-a-fifth-of-a-second). An elder now counts as an adult, which it is. | As strict, by an independent reading. Only a promoted member has a seat, so the node must still have taken the address. A joiner or newcomer still does not count, and the later demands are the same. |
