@@ -1,6 +1,6 @@
 # Cached small files
 
-A gateway keeps the headers of its answers for files of up to 32 KiB, and the release is built with thin link-time optimisation. Together they about double the cached files of 16 KiB that two cores serve. The aim was twice, and the measured gain is 1.95.
+A gateway keeps the headers of its answers for files of up to 32 KiB, and the release is built with thin link-time optimisation. Under `wrk`, two cores then serve 1.95 times as many cached files of 16 KiB. The lab, which checks every byte, shows only 1.6, and [1.2 and 1.6](after-people-first.md) on the merged code. So the aim of twice is missed.
 
 **The problem.** A cached thumbnail took 46 µs: 17 in the kernel, 7 in hyper, axum and their layers (the cost of `/healthz`), and about 20 in our handler. The profile was flat. No function of ours had more than 1%, and allocating had 11%.
 
