@@ -35,6 +35,8 @@ pub mod run;
 pub mod s3;
 mod town;
 pub mod wait;
+#[cfg(target_os = "linux")]
+pub mod writes;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 

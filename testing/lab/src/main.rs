@@ -43,6 +43,9 @@ enum Command {
     /// Prints a table of reads from many homes, for one build or several: calm, under faults, in blackouts
     #[cfg(target_os = "linux")]
     Reads(sectionstore_lab::reads::Reads),
+    /// Prints a table of writes, for one build or several: their cost, their speed, and reads beside them
+    #[cfg(target_os = "linux")]
+    Writes(sectionstore_lab::writes::Writes),
     /// Times reads from homes behind NAT and relays, with and without open connections. Needs root
     #[cfg(target_os = "linux")]
     Routers(sectionstore_lab::routers::Routers),
@@ -174,6 +177,8 @@ fn main() -> Result<()> {
         }
         #[cfg(target_os = "linux")]
         Command::Reads(reads) => process::exit(i32::from(!reads.run(&binary)?)),
+        #[cfg(target_os = "linux")]
+        Command::Writes(writes) => process::exit(i32::from(!writes.run(&binary)?)),
         #[cfg(target_os = "linux")]
         Command::Routers(routers) => routers.run(&binary),
         Command::Run(options) => judged_run(&options),

@@ -1,7 +1,4 @@
 //! The table of reads from many homes, for one build or several: see `README.md`.
-//!
-//! Rows share a network, as setting one up takes longer than most rows. Each network is played by a
-//! copy of this command in namespaces of its own, so that nothing of it outlasts its rows.
 
 mod allowances;
 mod blackout;
@@ -9,31 +6,21 @@ mod cores;
 mod first;
 mod mirror;
 mod people;
-mod publish;
-mod row;
-mod stage;
-mod tally;
+pub(crate) mod publish;
+pub(crate) mod row;
+pub(crate) mod stage;
+pub(crate) mod table;
+pub(crate) mod tally;
 
-use std::fs::{self, File};
-use std::io::{BufWriter, Write};
-use std::path::{Path, PathBuf};
-use std::process::Command;
-use std::str::FromStr;
-use std::{env, iter};
+use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
-use serde_json::json;
+use anyhow::{Result, ensure};
 
 pub(crate) use self::people::{PEOPLE, address};
 use self::row::{ALL, Kind, Row};
-use self::stage::Stage;
-use self::tally::{HEADER, Tally};
-use crate::homes::HomeLink;
-use crate::namespace::{ISOLATED, isolated};
-use crate::process::output;
-
-/// Tells a copy of this command the folder of the run. [`ISOLATED`] has the number of its network.
-const FOLDER: &str = "SECTIONSTORE_LAB_FOLDER";
+use self::stage::{Paths, Stage};
+use self::table::{Playable, Table};
+use self::tally::Tally;
 
 /// The builds, the network and the rows.
 #[derive(Clone, Debug, clap::Args)]
@@ -44,180 +31,48 @@ pub struct Reads {
     /// gateways for first; offer, crawl, addresses, small and die for people; and dark, over and after for blackout
     #[arg(default_values = ALL)]
     rows: Vec<Row>,
-    /// A sectionstore binary, and after spaces any options for its `dev`. Several take turns [default: --binary]
-    #[arg(long = "build", value_name = "BINARY")]
-    builds: Vec<Build>,
-    /// Run all nodes with the first build, and let the builds take turns as gateways, row by row
-    #[arg(long)]
-    same_nodes: bool,
-    /// Do it all so many times
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
-    rounds: u8,
-    #[arg(long, default_value_t = 600, value_parser = clap::value_parser!(u16).range(8..))]
-    nodes: u16,
-    /// The nodes for rows behind routers
-    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u8).range(8..250))]
-    routed_nodes: u8,
-    /// Records of 2 MiB. Each takes 25 MB of memory
-    #[arg(long, default_value_t = 400, value_parser = clap::value_parser!(u16).range(1..))]
-    records: u16,
-    /// Files of 16 KiB. A crawl of them needs thousands
-    #[arg(long, default_value_t = 400, value_parser = clap::value_parser!(u16).range(1..))]
-    small: u16,
-    /// The least seconds that the nodes get behind their links before the first row
-    #[arg(long, default_value_t = 20)]
-    rest: u64,
     #[command(flatten)]
-    link: HomeLink,
-    /// Each run gets a folder in here, with its table, its logs and every read
-    #[arg(long, default_value = "target/reads")]
-    out: PathBuf,
-}
-
-#[derive(Clone, Debug)]
-struct Build {
-    binary: PathBuf,
-    dev: String,
-}
-
-impl FromStr for Build {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        let (path, dev) = text.split_at(text.find(" --").unwrap_or(text.len()));
-        let binary =
-            fs::canonicalize(path).with_context(|| format!("there is no binary {path}"))?;
-        Ok(Self { binary, dev: dev.into() })
-    }
+    table: Table,
 }
 
 impl Reads {
     /// Prints the table, and says whether it is sound: no line of it is void or has failed.
-    pub fn run(mut self, binary: &Path) -> Result<bool> {
-        if self.builds.is_empty() {
-            self.builds.push(binary.to_string_lossy().parse()?);
-        }
-        if let (Ok(number), Some(folder)) = (env::var(ISOLATED), env::var_os(FOLDER)) {
-            return self.play(number.parse()?, folder.as_ref());
-        }
+    pub fn run(self, binary: &Path) -> Result<bool> {
         let has_faults =
             |row: &Row| matches!(row.kind, Kind::Faults | Kind::Storm) || row.is_a_networks_last();
         ensure!(
             !self.rows.iter().any(|row| row.routers && has_faults(row)),
             "nodes behind routers cannot be given faults"
         );
-        fs::create_dir_all(&self.out)?;
-        let out = fs::canonicalize(&self.out)?;
-        let folder = (1..)
-            .map(|run: u32| out.join(run.to_string()))
-            .find(|it| !it.exists())
-            .context("too many runs")?;
-        fs::create_dir(&folder)?;
-        eprintln!("the logs and every read go to {}", folder.display());
-        append(
-            &folder.join("table.txt"),
-            &format!("{}{HEADER}", self.label(0, "").replace('A', " ")),
-        )?;
-        let mut is_sound = true;
-        for number in 0..self.networks().len() {
-            is_sound &= isolated()?
-                .env(ISOLATED, number.to_string())
-                .env(FOLDER, &folder)
-                .status()?
-                .success();
-        }
-        print!("{}", fs::read_to_string(folder.join("table.txt"))?);
-        Ok(is_sound)
-    }
-
-    /// For each network, the build of its nodes and its rows.
-    fn networks(&self) -> Vec<(usize, &[Row])> {
-        let groups = self.rows.chunk_by(|a, b| a.routers == b.routers && !a.is_a_networks_last());
-        let builds = if self.same_nodes { 1 } else { self.builds.len() };
-        let round = groups.flat_map(|rows| (0..builds).map(move |build| (build, rows)));
-        Vec::from_iter(round).repeat(self.rounds.into())
-    }
-
-    /// The start of a line. With several builds, A is the first.
-    fn label(&self, build: usize, name: &str) -> String {
-        let widths = self
-            .rows
-            .iter()
-            .map(|row| row.name.len().max(if row.kind == Kind::Blackout { 22 } else { 12 }));
-        let letter = ('A'..='Z').nth(build).filter(|_| self.builds.len() > 1);
-        format!(
-            "{}{name:1$}",
-            letter.map_or(String::new(), |it| format!("{it} ")),
-            widths.max().unwrap_or(0)
-        )
-    }
-
-    /// Sets network `number` up, plays its rows, and says whether they are sound.
-    fn play(&self, number: usize, folder: &Path) -> Result<bool> {
-        let ((build, rows), out) =
-            (self.networks()[number], folder.join(format!("network-{number}")));
-        let memory = out.join("memory");
-        fs::create_dir_all(&memory)?;
-        output(
-            Command::new("mount").args(["-t", "tmpfs", "-o", "size=90%", "nodes"]).arg(&memory),
-        )?;
-        output(Command::new("ip").args(["link", "set", "lo", "up"]))?;
-        let dir = memory.join("net");
-        let is_sound = match Stage::set(self, &self.builds[build], rows[0].routers, &dir) {
-            Ok(mut stage) => {
-                let readers = if self.same_nodes { 0..self.builds.len() } else { build..build + 1 };
-                let turns =
-                    rows.iter().flat_map(|row| readers.clone().map(move |reader| (row, reader)));
-                let mut is_sound = true;
-                for (turn, (row, reader)) in turns.enumerate() {
-                    stage.reader.clone_from(&self.builds[reader].binary);
-                    stage.out = out.join(format!("{turn}-{}", row.name));
-                    let mut tally = Tally::default();
-                    tally.error =
-                        row.play(&stage, &mut tally).err().map(|error| format!("{error:#}"));
-                    is_sound &= self.report(folder, &stage.out, reader, &row.name, &tally)?;
-                }
-                is_sound
-            }
-            Err(error) => {
-                let mut tally = Tally::default();
-                tally.error = Some(format!("{error:#}"));
-                self.report(folder, &out, build, "set-up", &tally)?
-            }
-        };
-        let copy = r#"cd "$0" && find . -name '*.log' -exec cp --parents -t "$1" {} +"#;
-        output(Command::new("sh").args(["-c", copy]).args([&dir, &out]))?;
-        Ok(is_sound)
-    }
-
-    /// Adds a row's lines to the table in `folder`, keeps its reads in `out`, and says whether it is sound.
-    fn report(
-        &self,
-        folder: &Path,
-        out: &Path,
-        build: usize,
-        row: &str,
-        tally: &Tally,
-    ) -> Result<bool> {
-        fs::create_dir_all(out)?;
-        let parts = tally.parts.iter().map(|(name, part)| (*name, format!("  {name}"), part));
-        let mut is_sound = true;
-        for (part, name, tally) in iter::once(("reads", row.into(), tally)).chain(parts) {
-            let line = self.label(build, &name) + &tally.line();
-            eprintln!("{line}");
-            append(&folder.join("table.txt"), &line)?;
-            let sums = json!({ "build": self.builds[build].binary, "row": row, "part": part, "sums": tally });
-            append(&folder.join("sums.jsonl"), &sums.to_string())?;
-            let name = part.replace(',', "").replace(' ', "-") + ".jsonl";
-            let mut file = BufWriter::new(File::create(out.join(name))?);
-            tally.traces.iter().try_for_each(|trace| writeln!(file, "{}", json!(trace)))?;
-            file.flush()?;
-            is_sound &= tally.is_sound();
-        }
-        Ok(is_sound)
+        self.table.run(&self.rows, binary)
     }
 }
 
-fn append(path: &Path, line: &str) -> Result<()> {
-    Ok(writeln!(File::options().create(true).append(true).open(path)?, "{line}")?)
+impl Playable for Row {
+    const OUT: &str = "target/reads";
+    const HEADER: &str = tally::HEADER;
+
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn width(&self) -> usize {
+        self.name.len().max(if self.kind == Kind::Blackout { 22 } else { 12 })
+    }
+
+    fn paths(&self) -> Paths {
+        if self.routers { Paths::Routers } else { Paths::Homes }
+    }
+
+    fn is_last(&self) -> bool {
+        self.is_a_networks_last()
+    }
+
+    fn play_on(&self, stage: &Stage, tally: &mut Tally) -> Result<()> {
+        self.play(stage, tally)
+    }
+
+    fn line(tally: &Tally) -> String {
+        tally.line()
+    }
 }

@@ -10,9 +10,8 @@ use serde_json::Value;
 
 use super::stage::Stage;
 use super::tally::Tally;
-use crate::gateway::GatewayProcess;
 use crate::wait::sleep_until;
-use crate::{Content, Load, Record, Routes};
+use crate::{Content, Record, Routes};
 
 /// Two terabytes a day, in megabytes a second.
 const INGEST: u64 = 23;
@@ -34,17 +33,25 @@ enum Way {
     Upload,
 }
 
+/// A save's link, the bytes that were sent for it, and its time.
+pub type Saved = ((String, u64), Duration);
+
 impl Publishing {
-    /// Saves what the target takes in within `length`, and reads all of it back afterwards.
+    /// The bytes of a row of this `length`. Without a pace, they are what the target takes in meanwhile.
+    pub fn bytes(&self, length: Duration) -> u64 {
+        self.pace.map_or(INGEST, u64::from) * MB * length.as_secs()
+    }
+
+    /// Has `watch` make the save, and reads all of it back afterwards.
     pub fn play(
         &self,
         stage: &Stage,
-        (readers, load): (&GatewayProcess, impl FnOnce() -> Load + Send),
         length: Duration,
         tally: &mut Tally,
+        watch: impl FnOnce(&mut Tally, &mut (dyn FnMut() -> Result<Saved> + Send)) -> Result<Saved>,
     ) -> Result<()> {
         ensure!(self.way != Way::Upload || self.pace.is_none(), "an upload takes no pace");
-        let content = Content { seed: fastrand::u64(..), len: INGEST * MB * length.as_secs() };
+        let content = Content { seed: fastrand::u64(..), len: self.bytes(length) };
         let (writer, _) = stage.gateway(&stage.new_map()?, 0, None)?;
         let http = writer.http.by(Routes { timeout: 3600.0, ..Routes::default() });
         let folder = stage.folder(&[Record { link: "scans".into(), content }])?;
@@ -61,11 +68,11 @@ impl Publishing {
             let said = report["link"].as_str().zip(report["sent_bytes"].as_u64());
             said.map(|(link, sent)| (link.to_owned(), sent)).context("`put` has failed")
         };
-        let (cpu, timed) = (writer.process.process().cpu()?, || {
+        let (cpu, mut timed) = (writer.process.process().cpu()?, || {
             let began = Instant::now();
             Ok((save()?, began.elapsed()))
         });
-        let ((link, sent), took) = tally.watch(stage, readers, load, timed)?;
+        let ((link, sent), took) = watch(tally, &mut timed)?;
         let (cpu, len) = (writer.process.process().cpu()? - cpu, content.len as f64);
         tally.worst("put_s_per_GB", took.as_secs_f64() * 1e9 / len);
         tally.worst("sent_percent", 100.0 * sent as f64 / len);

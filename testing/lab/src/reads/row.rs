@@ -203,7 +203,9 @@ impl Row {
                 }
                 stage.time_repair(Instant::now(), tally)
             }
-            Kind::Publish => self.publishing.play(stage, (gateway, load), self.length(), tally),
+            Kind::Publish => self.publishing.play(stage, self.length(), tally, |tally, save| {
+                tally.watch(stage, gateway, load, save)
+            }),
             Kind::Blackout => blackout::play(self, stage, gateway, tally, seed),
             Kind::People => self.crawl.play(self, stage, gateway, tally, seed),
             Kind::Mirror => mirror::play(self, stage, gateway, tally),

@@ -13,8 +13,9 @@ use anyhow::{Context, Result, bail, ensure};
 use sectionstore_protocol::{Grant, Ticket};
 use tempfile::TempDir;
 
+use super::cores;
+use super::table::{Build, Table};
 use super::tally::Tally;
-use super::{Build, Reads, cores};
 use crate::gateway::{GatewayProcess, RUNTIME};
 use crate::homes::{self, Carried, Emulator};
 use crate::map::HOLDERS;
@@ -38,6 +39,15 @@ const LOOK: Duration = Duration::from_secs(10);
 /// Nodes that send more bytes a second are not at rest. An idle one sends about 2,000.
 const AT_REST: f64 = 4000.0;
 
+/// What lies between the nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Paths {
+    Homes,
+    Routers,
+    /// Nothing, between so many nodes. They get no records.
+    Loopback(u16),
+}
+
 pub struct Stage {
     nodes: Nodes,
     dir: PathBuf,
@@ -50,22 +60,22 @@ pub struct Stage {
     /// Small files in [`NAME`], each with its path for a link.
     pub named: Vec<Record>,
     /// All chunks that there were before the first row.
-    chunks: BTreeSet<Address>,
+    pub chunks: BTreeSet<Address>,
     /// The share of a core that a node takes when nobody reads.
     pub idle_cores: f64,
 }
 
 enum Nodes {
-    /// Without an emulator until the records are saved.
+    /// Without an emulator until the records are saved, or on loopback.
     Dev(Network, Option<Emulator>),
     BehindRouters(World),
 }
 
 impl Stage {
-    pub fn set(options: &Reads, build: &Build, routers: bool, dir: &Path) -> Result<Self> {
+    pub fn set(options: &Table, build: &Build, paths: Paths, dir: &Path) -> Result<Self> {
         let began = Instant::now();
         let say = |what| eprintln!("{:.0?}: {what}", began.elapsed());
-        let nodes = if routers {
+        let nodes = if paths == Paths::Routers {
             Nodes::BehindRouters(World::with(
                 &build.binary,
                 dir,
@@ -74,7 +84,8 @@ impl Stage {
             )?)
         } else {
             let network = Network::attach(&build.binary, dir.into());
-            let line = format!("--detach --gateways 0 --nodes {} {}", options.nodes, build.dev);
+            let count = if let Paths::Loopback(count) = paths { count } else { options.nodes };
+            let line = format!("--detach --gateways 0 --nodes {count} {}", build.dev);
             homes::go_last(|| network.run_dev(&line))?;
             cores::session_goes_last(network.nodes()?[0].process())?;
             Nodes::Dev(network, None)
@@ -83,6 +94,9 @@ impl Stage {
         let (records, small, named, chunks, idle_cores) = Default::default();
         let (dir, out, reader) = (dir.into(), dir.into(), build.binary.clone());
         let mut stage = Self { nodes, dir, reader, out, records, small, named, chunks, idle_cores };
+        if let Paths::Loopback(_) = paths {
+            return stage.rest(Duration::ZERO).map(|()| stage);
+        }
         stage.fill(options.records.into(), options.small.into())?;
         say("the records are saved");
         await_spares(|line| output(&mut stage.command(line)?))?;
@@ -152,7 +166,7 @@ impl Stage {
     }
 
     /// The ticket names nodes that run now, as a stable contact would.
-    fn words(&self) -> Result<(Ticket, Grant)> {
+    pub fn words(&self) -> Result<(Ticket, Grant)> {
         let read = |name| fs::read_to_string(self.dir.join(name));
         let (ticket, grant) = match &self.nodes {
             Nodes::Dev(network, _) => network.dev().map(|dev| (dev.ticket, dev.grant))?,
@@ -161,7 +175,7 @@ impl Stage {
         Ok((ticket.trim().parse()?, grant.trim().parse()?))
     }
 
-    fn command(&self, line: &str) -> Result<Command> {
+    pub fn command(&self, line: &str) -> Result<Command> {
         let mut command = Command::new(&self.reader);
         command.args(line.split(' ')).args(["--ticket", &self.words()?.0.to_string()]);
         command.env("SECTIONSTORE_MAP_DIR", self.new_map()?);
@@ -228,9 +242,9 @@ impl Stage {
     /// What `work` gives, and what the links carry meanwhile.
     pub fn during<T: Send>(&self, work: impl FnOnce() -> Result<T> + Send) -> Result<(T, Carried)> {
         match &self.nodes {
-            Nodes::Dev(network, emulator) => {
-                let links = &emulator.as_ref().context("there are no links yet")?.links;
-                links.during(|links| homes::find_homes(links, network), work)
+            Nodes::Dev(_, None) => Ok((work()?, Carried::default())),
+            Nodes::Dev(network, Some(emulator)) => {
+                emulator.links.during(|links| homes::find_homes(links, network), work)
             }
             Nodes::BehindRouters(world) => world.links().during(|_| Ok(()), work),
         }

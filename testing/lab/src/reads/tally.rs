@@ -32,7 +32,7 @@ pub struct Tally {
     seconds: f64,
     gateway_seconds: f64,
     /// Beyond what the nodes take when nobody reads.
-    node_seconds: f64,
+    pub node_seconds: f64,
     served_bytes: f64,
     fetched_bytes: f64,
     hedges: f64,
@@ -52,25 +52,36 @@ impl Tally {
         load: impl FnOnce() -> Load + Send,
         meanwhile: impl FnOnce() -> Result<T> + Send,
     ) -> Result<T> {
-        let (before, nodes, began) = (counters(gateway)?, stage.node_seconds()?, Instant::now());
-        let ((outcome, traces), carried) = stage.during(|| {
+        let before = counters(gateway)?;
+        let (outcome, traces) = self.count(stage, || {
             let load = load();
             Ok((meanwhile(), finish(load)?))
         })?;
         self.traces.extend(traces);
+        let Self { gateway_seconds, served_bytes, fetched_bytes, hedges, .. } = self;
+        let sums = [gateway_seconds, served_bytes, fetched_bytes, hedges];
+        for ((sum, after), before) in sums.into_iter().zip(counters(gateway)?).zip(before) {
+            *sum += after - before;
+        }
+        outcome
+    }
+
+    /// Adds what the nodes, the links and the cores do during `work`.
+    pub fn count<T: Send>(
+        &mut self,
+        stage: &Stage,
+        work: impl FnOnce() -> Result<T> + Send,
+    ) -> Result<T> {
+        let (before, nodes, began) = (cores::ticks()?, stage.node_seconds()?, Instant::now());
+        let (outcome, carried) = stage.during(work)?;
         self.carried.add(carried);
         let seconds = began.elapsed().as_secs_f64();
         self.seconds += seconds;
         let (used, count) = stage.node_seconds_since(&nodes)?;
         self.node_seconds += used - stage.idle_cores * count as f64 * seconds;
-        let Self {
-            gateway_seconds, served_bytes, fetched_bytes, hedges, ticks: [busy, all], ..
-        } = self;
-        let sums = [gateway_seconds, served_bytes, fetched_bytes, hedges, busy, all];
-        for ((sum, after), before) in sums.into_iter().zip(counters(gateway)?).zip(before) {
-            *sum += after - before;
-        }
-        outcome
+        let after = cores::ticks()?;
+        self.ticks = [0, 1].map(|at| self.ticks[at] + after[at] - before[at]);
+        Ok(outcome)
     }
 
     /// Adds what `other` has cost, and none of its reads.
@@ -157,21 +168,26 @@ impl Tally {
         let [fetched, wire] = [self.fetched_bytes, self.carried.bytes_to_clients as f64]
             .map(|bytes| shown(bytes / self.served_bytes, 2));
         let between = shown(self.carried.bytes_between_nodes as f64 / 1e6 / self.seconds, 1);
-        let (busy, late) =
-            (shown(100.0 * self.ticks[0] / self.ticks[1], 0), shown(100.0 * self.late(), 2));
         let (misses, hedges) = (
             reads - times.len(),
             if self.seconds > 0.0 { shown(self.hedges, 0) } else { "-".into() },
         );
-        let mut line = format!(
+        format!(
             "{reads:6} {misses:4} {p50:>4} {p99:>5} {p999:>5} {max:>5} {gateway:>4} {nodes:>5} {fetched:>5} \
-             {wire:>4} {hedges:>5} {between:>4} {busy:>4} {late:>4}"
-        );
-        line.extend(
-            self.notes
-                .iter()
-                .map(|(name, value)| format!(" {name}={}", (value * 10.0).round() / 10.0)),
-        );
+             {wire:>4} {hedges:>5} {between:>4}{}",
+            self.ending()
+        )
+    }
+
+    /// The columns `busy` and `late`, and the notes.
+    pub fn ending(&self) -> String {
+        let (busy, late) =
+            (shown(100.0 * self.ticks[0] / self.ticks[1], 0), shown(100.0 * self.late(), 2));
+        let mut line = format!(" {busy:>4} {late:>4}");
+        line.extend(self.notes.iter().map(|(name, value)| {
+            let scale = if *value < 10.0 { 100.0 } else { 10.0 };
+            format!(" {name}={}", (value * scale).round() / scale)
+        }));
         line.extend(self.is_void().then_some(" VOID"));
         line.extend(
             self.error.iter().map(|error| format!(" FAILED: {:.120}", error.replace('\n', " "))),
@@ -188,15 +204,14 @@ pub fn finish(mut load: Load) -> Result<Vec<Trace>> {
     Ok(report.traces)
 }
 
-/// What [`Tally::watch`] sums, in its order.
-fn counters(gateway: &GatewayProcess) -> Result<[f64; 6]> {
+/// What [`Tally::watch`] sums of a gateway, in its order.
+fn counters(gateway: &GatewayProcess) -> Result<[f64; 4]> {
     let metrics = RUNTIME.block_on(gateway.metrics())?;
     let [served, fetched, hedges] = ["served_bytes", "fetched_bytes", "hedges"].map(|name| {
         number_after(&metrics, &format!("sectionstore_{name}_total "))
             .with_context(|| format!("no metric of {name}"))
     });
-    let [busy, all] = cores::ticks()?;
-    Ok([gateway.process.process().cpu()?.as_secs_f64(), served?, fetched?, hedges?, busy, all])
+    Ok([gateway.process.process().cpu()?.as_secs_f64(), served?, fetched?, hedges?])
 }
 
 fn shown(value: f64, decimals: usize) -> String {
