@@ -4,7 +4,8 @@
 //! process that has mapped it. So each file is read whole when it is first opened, which gives a checksum for each
 //! block. Before a range of the map is handed out, its blocks are read in the ordinary way, and compared.
 
-use std::collections::HashMap;
+use std::cell::RefCell;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
@@ -25,7 +26,7 @@ use tantivy::{Directory, HasLen};
 /// Two of the blocks in which texts are stored. Their checksums take 128 MB for each TB.
 const BLOCK_BYTES: usize = 32 << 10;
 /// Goes into the seals. Change it when a text comes to give other words, and older indexes are made anew.
-const FORMAT: &str = "index 4";
+const FORMAT: &str = "index 5";
 
 #[derive(Clone, Debug)]
 pub(super) struct Checked {
@@ -72,6 +73,25 @@ fn sum(block: &[u8]) -> u32 {
 /// The last line of each small file, which has no checksum of tantivy's.
 fn seal(content: &[u8]) -> String {
     format!("\n{:.16}", Hash::of(FORMAT, content))
+}
+
+thread_local! {
+    /// While [`once_each`] runs: the blocks that have been compared, each with the address of its file's [`Blocks`].
+    static COMPARED: RefCell<Option<HashSet<(usize, usize)>>> = const { RefCell::new(None) };
+}
+
+/// Runs one `query`, for which each block is compared only once. A star asks for thousands of ranges in one block.
+pub(super) fn once_each<T>(query: impl FnOnce() -> T) -> T {
+    /// Also after a panic.
+    struct End;
+    impl Drop for End {
+        fn drop(&mut self) {
+            COMPARED.set(None);
+        }
+    }
+    let _end = End;
+    COMPARED.set(Some(HashSet::new()));
+    query()
 }
 
 impl Notes {
@@ -135,7 +155,14 @@ impl HasLen for CheckedFile {
 
 impl FileHandle for CheckedFile {
     fn read_bytes(&self, range: Range<usize>) -> io::Result<OwnedBytes> {
-        self.blocks.read(range.clone(), |_| {})?;
+        let file = Arc::as_ptr(&self.blocks).addr();
+        let blocks =
+            (range.start / BLOCK_BYTES..range.end.div_ceil(BLOCK_BYTES)).map(|nth| (file, nth));
+        let is_known = |known: &HashSet<_>| blocks.clone().all(|it| known.contains(&it));
+        if !COMPARED.with_borrow(|it| it.as_ref().is_some_and(is_known)) {
+            self.blocks.read(range.clone(), |_| {})?;
+            COMPARED.with_borrow_mut(|it| it.as_mut().map(|known| known.extend(blocks)));
+        }
         if let Some(held) = &mut *lock(&self.blocks.notes.held) {
             held.0.push((self.blocks.clone(), range.clone()));
         }

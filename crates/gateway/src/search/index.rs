@@ -14,8 +14,7 @@ use sectionstore_protocol::{Address, Hash};
 use tantivy::collector::{Count, DocSetCollector, TopDocs};
 use tantivy::merge_policy::NoMergePolicy;
 use tantivy::query::{
-    BooleanQuery, ConstScoreQuery, DisjunctionMaxQuery, Occur, PhraseQuery, Query, RangeQuery,
-    TermQuery, TermSetQuery,
+    BooleanQuery, ConstScoreQuery, Occur, Query, QueryClone, RangeQuery, TermQuery, TermSetQuery,
 };
 use tantivy::schema::{FAST, Field, INDEXED, IndexRecordOption, STORED, Schema, TEXT, Value};
 use tantivy::snippet::SnippetGenerator;
@@ -25,19 +24,20 @@ use tantivy::{
 };
 use tracing::warn;
 
-use super::checked::{Checked, Held};
+use super::checked::{self, Checked, Held};
+use super::query::Queries;
 use super::text::{Format, Words, unsure};
 use super::unsearched::{LeftOut, Unsearched};
 use super::words::{self, Phrases};
 
 // In the order of `schema`.
-const PATH: Field = Field::from_field_id(0);
-const WORDS: Field = Field::from_field_id(1);
+pub(super) const PATH: Field = Field::from_field_id(0);
+pub(super) const WORDS: Field = Field::from_field_id(1);
 const LINK: Field = Field::from_field_id(2);
 const AFTER: Field = Field::from_field_id(3);
 const KEY: Field = Field::from_field_id(4);
 const DUE: Field = Field::from_field_id(5);
-const JOINED: Field = Field::from_field_id(6);
+pub(super) const JOINED: Field = Field::from_field_id(6);
 const UNSURE: Field = Field::from_field_id(7);
 /// Orders the hits of equal score, alike in every index.
 const TIE: Field = Field::from_field_id(8);
@@ -263,23 +263,6 @@ fn within(folder: &str, mut queries: Vec<Box<dyn Query>>) -> BooleanQuery {
     BooleanQuery::intersection(queries)
 }
 
-fn phrase(field: Field, words: &[String]) -> Box<dyn Query> {
-    let term = |word: &String| Term::from_field_text(field, word);
-    match words {
-        [word] => Box::new(TermQuery::new(term(word), IndexRecordOption::WithFreqs)),
-        words => Box::new(PhraseQuery::new(words.iter().map(term).collect())),
-    }
-}
-
-fn anywhere(words: &[String]) -> Box<dyn Query> {
-    let text = DisjunctionMaxQuery::new(vec![phrase(WORDS, words), phrase(JOINED, words)]);
-    Box::new(BooleanQuery::union(vec![Box::new(text), phrase(PATH, words)]))
-}
-
-fn with_all(phrases: &[Vec<String>]) -> Box<dyn Query> {
-    Box::new(BooleanQuery::intersection(phrases.iter().map(|it| anywhere(it)).collect()))
-}
-
 impl View {
     fn of(
         index: tantivy::Index,
@@ -387,29 +370,44 @@ impl View {
         Unsearched::ALL.into_iter().map(count).collect()
     }
 
-    /// The `most` items in `folder` that match best, and what makes their snippets.
+    /// The `most` items in `folder` that match best, and whether a star stands for more words than were sought.
     pub fn find(
         &self,
         folder: &str,
-        Phrases(phrases): &Phrases,
+        phrases: &Phrases,
         most: usize,
-    ) -> Result<(Vec<DocAddress>, SnippetGenerator)> {
-        let query = within(folder, vec![with_all(phrases)]);
+    ) -> Result<(Vec<DocAddress>, bool)> {
+        let mut queries = Queries::new(&self.searcher, phrases);
+        let query = within(folder, vec![queries.with_all()?]);
         let order = TopDocs::with_limit(most).tweak_score(|segment: &SegmentReader| {
             let ties = segment.fast_fields().u64("tie").ok();
             move |doc: DocId, score: Score| (score, ties.as_ref().and_then(|it| it.first(doc)))
         });
-        let best = self.searcher.search(&query, &order)?.into_iter().map(|(_, at)| at).collect();
-        Ok((best, SnippetGenerator::create(&self.searcher, &query, WORDS)?))
+        let best = checked::once_each(|| self.searcher.search(&query, &order))?;
+        Ok((best.into_iter().map(|(_, at)| at).collect(), queries.is_cut))
+    }
+
+    pub fn snippets(&self, phrases: &Phrases) -> Result<SnippetGenerator> {
+        Queries::new(&self.searcher, phrases).snippets()
     }
 
     /// Whether a text in `folder` that does not match might do so in another encoding than was guessed.
-    pub fn may_miss(&self, folder: &str, Phrases(phrases): &Phrases) -> Result<bool> {
+    pub fn may_miss(&self, folder: &str, phrases: &Phrases) -> Result<bool> {
+        let guessed = TermQuery::new(key("guessed", ""), IndexRecordOption::Basic);
+        if self.searcher.search(&within(folder, vec![guessed.box_clone()]), &Count)? == 0 {
+            return Ok(false);
+        }
+        checked::once_each(|| self.may_miss_among(&guessed, folder, phrases))
+    }
+
+    fn may_miss_among(&self, guessed: &dyn Query, folder: &str, phrases: &Phrases) -> Result<bool> {
+        let mut queries = Queries::new(&self.searcher, phrases);
+        let hits = queries.with_all()?;
         let missed = |mut queries: Vec<Box<dyn Query>>| {
-            queries.push(Box::new(TermQuery::new(key("guessed", ""), IndexRecordOption::Basic)));
+            queries.push(guessed.box_clone());
             BooleanQuery::new(vec![
                 (Occur::Must, Box::new(within(folder, queries))),
-                (Occur::MustNot, with_all(phrases)),
+                (Occur::MustNot, hits.box_clone()),
             ])
         };
         let (texts, mut bytes) = (self.best(&missed(Vec::new()), MOST_UNSURE.0)?, 0);
@@ -417,8 +415,8 @@ impl View {
             return Ok(!texts.is_empty());
         }
         let mut words = BTreeMap::new();
-        for word in phrases.iter().flatten() {
-            let with_it = missed(vec![anywhere(std::slice::from_ref(word))]);
+        for word in phrases.0.iter().flatten() {
+            let with_it = missed(vec![queries.anywhere(std::slice::from_ref(word))?]);
             words.insert(&**word, self.searcher.search(&with_it, &DocSetCollector)?);
         }
         for at in texts {

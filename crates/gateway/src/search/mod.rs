@@ -10,6 +10,7 @@ mod checked;
 mod follow;
 mod home;
 mod index;
+mod query;
 mod text;
 mod unsearched;
 mod words;
@@ -34,6 +35,8 @@ use tracing::warn;
 use self::follow::{Feed, Follower};
 use self::home::Home;
 use self::index::{Index, View};
+#[allow(unused_imports, reason = "for the page of a sheet")]
+pub(crate) use self::text::Format;
 pub(crate) use self::unsearched::{LeftOut, Unsearched};
 pub(crate) use self::words::Phrases;
 use crate::admission::Gate;
@@ -97,6 +100,8 @@ pub(crate) struct Candidates {
     is_cut: bool,
     /// Whether no hit has been missed so far.
     pub is_complete: bool,
+    /// Whether hits may be missing besides, as a star stands for too many words.
+    pub has_wide_star: bool,
     pub left_out: LeftOut,
 }
 
@@ -173,7 +178,8 @@ impl Search {
             if !view.is_sound() {
                 return Err(std::io::Error::other("it is damaged").into());
             }
-            let (found, snippets) = view.find(&path, &phrases, MOST_CANDIDATES)?;
+            let (found, has_wide_star) = view.find(&path, &phrases, MOST_CANDIDATES)?;
+            let snippets = view.snippets(&phrases)?;
             let is_complete = is_current
                 && view.link.is_some()
                 && view.has_read(&path, edition)?
@@ -190,6 +196,7 @@ impl Search {
                 turns,
                 is_cut,
                 is_complete,
+                has_wide_star,
                 left_out,
             })
         })

@@ -2,8 +2,13 @@
 //!
 //! Apostrophes and hyphens end a word, and a query's `O'Brien` is the phrase "o brien". So it finds
 //! O’Brien, and `Aldous` finds Aldous's. In scripts without spaces, each sign is a word.
+//! A query's `feather*` stands for every word that begins so.
 
-use tantivy::tokenizer::{AsciiFoldingFilter, TextAnalyzer, Token, TokenStream, Tokenizer};
+use std::ops::Range;
+
+use tantivy::tokenizer::{
+    AsciiFoldingFilter, BoxTokenStream, TextAnalyzer, Token, TokenStream, Tokenizer,
+};
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
 
@@ -13,18 +18,24 @@ use crate::problem::Problem;
 /// Each may cost a pass through the whole index.
 const MOST_WORDS: usize = 16;
 
-/// Phrases, all of which a hit must have.
+/// A star after fewer letters would stand for a large part of all words.
+const LETTERS_BEFORE_STAR: usize = 3;
+
+/// Phrases, all of which a hit must have. A word that is only a [`start`] keeps its star.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Phrases(pub(super) Vec<Vec<String>>);
 
 impl Phrases {
-    /// A phrase is what stands in quotation marks, or else between spaces. No other sign has a meaning.
+    /// A phrase is what stands in quotation marks, or else between spaces. A star counts at the end of a word.
+    /// No other sign has a meaning.
     pub fn parse(query: &str) -> Result<Self, Problem> {
         let (mut analyzer, mut phrases) = (analyzer(), Vec::new());
         for (nth, part) in query.split(['"', '“', '”', '„']).enumerate() {
             for phrase in part.split(|c: char| nth % 2 == 0 && c.is_whitespace()) {
-                let mut words = Vec::new();
-                analyzer.token_stream(phrase).process(&mut |word| words.push(word.text.clone()));
+                let (mut words, mut tokens) = (Vec::new(), analyzer.token_stream(phrase));
+                while let Some(word) = tokens.next() {
+                    words.push(with_its_star(&word.text, &phrase[word.offset_to..])?);
+                }
                 phrases.extend((!words.is_empty()).then_some(words));
             }
         }
@@ -36,6 +47,73 @@ impl Phrases {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Where `text` has any of the words, in order.
+    #[allow(dead_code, reason = "for the page of a sheet")]
+    pub fn places_in(&self, text: &str) -> Vec<Range<usize>> {
+        let mut places = Vec::new();
+        self.analyzer().token_stream(text).process(&mut |word| {
+            if self.0.iter().flatten().any(|it| *it == word.text) {
+                places.push(word.offset_from..word.offset_to);
+            }
+        });
+        places
+    }
+
+    /// Like [`analyzer`], but a word that has one of the starts comes as the query has that, with its star.
+    pub(super) fn analyzer(&self) -> TextAnalyzer {
+        let starts = self.0.iter().flatten().filter_map(|it| start(it).map(str::to_owned));
+        TextAnalyzer::from(Starred(analyzer(), starts.collect()))
+    }
+}
+
+/// The letters before the star, if a query's `word` has one.
+pub(super) fn start(word: &str) -> Option<&str> {
+    word.strip_suffix('*')
+}
+
+/// A star between letters, as in `Lehrer*innen`, only parts them. A sign is a whole word, and needs none.
+fn with_its_star(word: &str, after: &str) -> Result<String, Problem> {
+    let has_star = after.starts_with('*') && !after.trim_start_matches('*').starts_with(is_letter);
+    match word.chars().count() {
+        _ if !has_star || word.starts_with(is_sign) => Ok(word.into()),
+        LETTERS_BEFORE_STAR.. => Ok(format!("{word}*")),
+        _ => Err(Problem::Limit(format!(
+            "a word needs at least {LETTERS_BEFORE_STAR} letters before its *"
+        ))),
+    }
+}
+
+#[derive(Clone)]
+struct Starred(TextAnalyzer, Vec<String>);
+
+struct StarredStream<'a>(BoxTokenStream<'a>, &'a [String]);
+
+impl Tokenizer for Starred {
+    type TokenStream<'a> = StarredStream<'a>;
+
+    fn token_stream<'a>(&'a mut self, text: &'a str) -> StarredStream<'a> {
+        StarredStream(self.0.token_stream(text), &self.1)
+    }
+}
+
+impl TokenStream for StarredStream<'_> {
+    fn advance(&mut self) -> bool {
+        let has_more = self.0.advance();
+        let word = &mut self.0.token_mut().text;
+        if let Some(start) = self.1.iter().find(|it| word.starts_with(*it)) {
+            *word = format!("{start}*");
+        }
+        has_more
+    }
+
+    fn token(&self) -> &Token {
+        self.0.token()
+    }
+
+    fn token_mut(&mut self) -> &mut Token {
+        self.0.token_mut()
     }
 }
 

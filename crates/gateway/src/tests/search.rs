@@ -387,3 +387,49 @@ async fn hits_are_not_called_complete_while_a_text_is_on_no_node() {
     site.memory.state().unavailable.clear();
     assert_eq!(site.paths(&top, "aldous").await, ["a/1.txt", "b/2.txt"]);
 }
+
+#[tokio::test]
+async fn a_star_stands_for_the_rest_of_a_word() {
+    let site = Site::new(8, 64).await;
+    let link = site
+        .folder(&[
+            ("1.xml", ALTO),
+            ("2.txt", "John Féatherby, a feather merchant, and O'Brien"),
+            ("3.txt", "A fea-\ntherbed for John, no feat. Lehrer*innen in 東京"),
+            ("Feathers Inn.txt", "heather"),
+        ])
+        .await;
+    let top = site.rolls(&link);
+    for (words, paths) in [
+        ("FEATHER*", &["1.xml", "2.txt", "3.txt", "Feathers Inn.txt"][..]),
+        ("featherb", &[]),
+        ("featherb* joh*", &["2.txt", "3.txt"]),
+        ("\"john feath*\"", &["2.txt"]),
+        ("\"feath* merch*\"", &["2.txt"]),
+        ("O'Bri*", &["2.txt"]),
+        ("lehrer*innen 東*", &["3.txt"]),
+        ("eather*", &[]),
+    ] {
+        assert_eq!(site.paths(&top, words).await, paths, "{words}");
+    }
+    let page = text(site.get(&format!("{top}?search=feath*+john"), &[]).await).await;
+    let marked = "<mark>John</mark> <mark>Féatherby</mark>, a <mark>feather</mark> merchant";
+    assert!(page.contains(marked), "{page}");
+    let refusal = site.get(&format!("{top}?search=fe*"), &[]).await;
+    assert_eq!(refusal.status(), 400);
+    assert!(text(refusal).await.contains("at least 3 letters"));
+}
+
+#[tokio::test]
+async fn a_star_that_stands_for_too_many_words_says_so() {
+    let site = Site::new(8, 64).await;
+    let many = String::from_iter((0..50_001).map(|it| format!("lot{it:05} ")));
+    let top = site.rolls(&site.folder(&[("a.txt", &*many), ("b.txt", "the lotus")]).await);
+    assert_eq!(site.paths(&top, "\"the lotu*\"").await, ["b.txt"]);
+    assert_eq!(site.paths(&top, "lot4*").await, ["a.txt"]);
+    for words in ["lot*", "%22the+lot*%22"] {
+        assert_eq!(site.search(&top, words).await["complete"], false, "{words}");
+        let page = text(site.get(&format!("{top}?search={words}"), &[]).await).await;
+        assert!(page.contains("Too many words begin that way"), "{page}");
+    }
+}

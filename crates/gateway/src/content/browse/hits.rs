@@ -26,6 +26,7 @@ struct Hits {
     hits: Vec<Hit>,
     has_more: bool,
     may_lack_some: bool,
+    has_wide_star: bool,
     left_out: LeftOut,
 }
 
@@ -73,6 +74,7 @@ async fn find(
         hits,
         has_more,
         may_lack_some: !candidates.is_complete,
+        has_wide_star: candidates.has_wide_star,
         left_out: candidates.left_out,
     })
 }
@@ -96,7 +98,8 @@ pub(super) async fn answer(
         json!({ "path": hit.path, "snippet": snippet, "page": page_of(visit, hit, scan) })
     }));
     let all = json!({
-        "hits": hits, "more": found.has_more, "complete": !found.may_lack_some, "left_out": found.left_out,
+        "hits": hits, "more": found.has_more, "complete": !(found.may_lack_some || found.has_wide_star),
+        "left_out": found.left_out,
     });
     visit.json("application/json", all.to_string() + "\n").await
 }
@@ -118,7 +121,7 @@ fn page_of(visit: &PageRequest, hit: &Candidate, scan: &Option<String>) -> Strin
 }
 
 async fn show(visit: &PageRequest<'_>, words: &str, page: usize, found: Hits) -> Markup {
-    let Hits { hits, has_more, may_lack_some, left_out } = found;
+    let Hits { hits, has_more, may_lack_some, has_wide_star, left_out } = found;
     let left_out = Vec::from_iter(left_out.iter().filter(|it| *it.1 > 0).map(|(kind, count)| {
         format!("{} {}{}", number(*count), kind.noun(), if *count == 1 { "" } else { "s" })
     }));
@@ -129,6 +132,9 @@ async fn show(visit: &PageRequest<'_>, words: &str, page: usize, found: Hits) ->
         (form(&here, words))
         @if may_lack_some {
             p .note { "This gateway has not read all texts of this folder as it is here, so hits may be missing." }
+        }
+        @if has_wide_star {
+            p .note { "Too many words begin that way, so hits may be missing. Put more letters before the *." }
         }
         p #count {
             @match hits.len() {

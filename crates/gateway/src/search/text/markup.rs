@@ -10,6 +10,7 @@ use html5gum::emitters::callback::{Callback, CallbackEmitter, CallbackEvent};
 use html5gum::{Emitter, ForwardingEmitter, Span, State, Tokenizer};
 
 use super::Words;
+use super::page::Page;
 
 /// Elements that end no word, unless a number or a capital follows.
 const WITHIN_WORDS: &str = "b i em strong sub font small wbr hi ex supplied unclear charparams";
@@ -21,6 +22,9 @@ const MAYBE_WITHIN: &str = "a abbr acronym add am bdi bdo big c choice cite code
 const AS_WRITTEN: &str = "abbr am orig sic";
 /// The elements of Microsoft Word that end a word.
 const WORDS_BREAKS: &str = "p tc tab ptab br cr sym nobreakhyphen del deltext instrtext";
+/// The elements of ALTO, HTML, TEI and ABBYY before which a line ends, and hOCR's classes.
+const LINES: &str = "textline br p div li tr h1 h2 h3 h4 h5 h6 head l lb line";
+const LINE_CLASSES: &str = "ocr_line ocrx_line ocr_header ocr_caption ocr_textfloat";
 const ATTRIBUTES: &str = "break class content id subs_content subs_type";
 
 fn has(list: &str, name: &str) -> bool {
@@ -32,6 +36,15 @@ pub(super) fn read(markup: &str, is_html: bool, words: &mut Words) {
     let reader = Reader { words, is_html, state: ReaderState::default() };
     let Ok(()) =
         Tokenizer::new_with_emitter(&*markup, Dialect(CallbackEmitter::new(reader))).finish();
+}
+
+/// A file that is cut short still gives its words.
+impl Drop for Reader<'_> {
+    fn drop(&mut self) {
+        if let Some(page) = self.state.page.take() {
+            self.words.push_lines(&page.text());
+        }
+    }
 }
 
 /// The tokenizer opens a tag only at an ASCII letter. So any other name gets a namespace, which [`local`] drops.
@@ -83,6 +96,8 @@ struct Reader<'a> {
 #[derive(Default)]
 struct ReaderState {
     root: Option<String>,
+    /// It takes over all of a PAGE file.
+    page: Option<Page>,
     /// The start tag that is being read, and those of its attributes that matter.
     tag: String,
     attributes: Vec<(String, String)>,
@@ -131,6 +146,15 @@ impl Callback<Infallible, ()> for Reader<'_> {
     fn handle_event(&mut self, event: CallbackEvent<'_>, _: Span<()>) -> Option<Infallible> {
         let (state, text) = (&mut self.state, String::from_utf8_lossy);
         match event {
+            CallbackEvent::CloseStartTag { self_closing } if state.page.is_some() => {
+                state.page.as_mut().filter(|_| !self_closing)?.start(&state.tag);
+            }
+            CallbackEvent::EndTag { name } if state.page.is_some() => {
+                state.page.as_mut()?.end(&local(name));
+            }
+            CallbackEvent::String { value } if state.page.is_some() => {
+                state.page.as_mut()?.push(&text(value));
+            }
             CallbackEvent::OpenStartTag { name } => {
                 state.tag = local(name);
                 state.attributes.clear();
@@ -168,6 +192,7 @@ impl Reader<'_> {
             (&std::mem::take(&mut state.tag), std::mem::take(&mut state.attributes));
         let get = |wanted: &str| attributes.iter().find(|it| it.0 == wanted).map(|it| &*it.1);
         let root = state.root.get_or_insert_with(|| name.clone());
+        state.page = (root == "pcgts").then(Page::default);
         let is_code = has("script style", name) && (self.is_html || has("html svg", root));
         // ALTO's description is of the program that made it. Tesseract can list the letters that it did not choose.
         let is_unseen = is_code
@@ -176,6 +201,11 @@ impl Reader<'_> {
             || get("id").is_some_and(|id| id.starts_with("lstm_choices"));
         let is_word = get("class").is_some_and(|classes| has(classes, "ocrx_word"));
         state.is_after_letter = false;
+        if has(LINES, name)
+            || get("class").is_some_and(|all| all.split(' ').any(|it| has(LINE_CLASSES, it)))
+        {
+            self.words.shown.end_line();
+        }
         match (&**name, get("break")) {
             _ if state.unseen.is_in() => {}
             (_, Some("no")) | ("hyp", _) => {

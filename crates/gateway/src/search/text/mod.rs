@@ -4,6 +4,7 @@
 //! readings, and a search looks in both. The one that is shown ends a word at each, and the joined one at none.
 
 mod markup;
+mod page;
 pub(super) mod unsure;
 
 use std::collections::HashSet;
@@ -23,7 +24,7 @@ const HYPHENS: [char; 5] = ['-', '\u{2010}', '\u{ad}', '¬', '⸗'];
 const JOINERS: [char; 3] = ['\u{200c}', '\u{200d}', '\u{2060}'];
 
 #[derive(Clone, Copy)]
-pub(super) enum Format {
+pub(crate) enum Format {
     Plain,
     Html,
     Xml,
@@ -40,11 +41,14 @@ pub(super) struct Words {
     pub unsure: Option<String>,
 }
 
-/// A text with one space between words.
+/// A text with one space between words, or one line end if it `keeps_lines`.
 #[derive(Default)]
 pub(super) struct Reading {
     pub text: String,
     joins_lines: bool,
+    keeps_lines: bool,
+    /// Whether the next space is the end of a line.
+    is_line_over: bool,
     gap: Gap,
 }
 
@@ -82,8 +86,10 @@ impl Reading {
                 let is_letter = |c: char| c.is_alphabetic() || is_combining_mark(c);
                 match start.filter(|it| it.ends_with(is_letter) && c.is_alphabetic()) {
                     Some(start) => self.text.truncate(start.len()),
-                    None => self.text.extend(is_apart.then_some(' ')),
+                    None if is_apart => self.text.push(if self.is_line_over { '\n' } else { ' ' }),
+                    None => {}
                 }
+                self.is_line_over = false;
                 self.text.push(c);
             } else if self.gap != Gap::Closed {
                 self.gap = Gap::Space;
@@ -103,6 +109,10 @@ impl Reading {
         }
     }
 
+    fn end_line(&mut self) {
+        self.is_line_over = self.keeps_lines;
+    }
+
     fn end_word(&mut self) {
         self.gap = Gap::Space;
     }
@@ -112,6 +122,15 @@ impl Words {
     fn push(&mut self, text: &str) {
         self.shown.push(text);
         self.joined.push(text);
+    }
+
+    fn push_lines(&mut self, text: &str) {
+        for line in text.split_inclusive(['\n', '\r']) {
+            self.push(line);
+            if line.ends_with(['\n', '\r']) {
+                self.shown.end_line();
+            }
+        }
     }
 }
 
@@ -144,7 +163,7 @@ impl Format {
         }
     }
 
-    pub fn words(self, file: &[u8]) -> Words {
+    pub(super) fn words(self, file: &[u8]) -> Words {
         let [likely, other] = media::encodings(file, true);
         let mut words = self.read(&likely.decode(file).0);
         words.unsure = media::is_guessed(file, likely)
@@ -156,11 +175,22 @@ impl Format {
         words
     }
 
+    /// The words as a reader is shown them, with a line end after each line or paragraph.
+    #[allow(dead_code, reason = "for the page of a sheet")]
+    pub fn transcript(self, file: &[u8]) -> String {
+        let ([likely, _], mut words) = (media::encodings(file, true), no_words());
+        words.shown.keeps_lines = true;
+        self.read_into(words, &likely.decode(file).0).shown.text
+    }
+
     fn read(self, text: &str) -> Words {
-        let mut words = no_words();
+        self.read_into(no_words(), text)
+    }
+
+    fn read_into(self, mut words: Words, text: &str) -> Words {
         match self {
             Self::Plain => {
-                words.push(text);
+                words.push_lines(text);
                 // JSON comes under any name, and within logs and tables.
                 if text.contains('\\') && text.contains('"') {
                     words.joined.end_word();
@@ -221,4 +251,56 @@ fn unescape(json: &str) -> String {
     }
     text.pop();
     text
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::search::Phrases;
+
+    fn equiv(text: &str) -> String {
+        format!("<TextEquiv><PlainText>?</PlainText><Unicode>{text}</Unicode></TextEquiv>")
+    }
+
+    #[test]
+    fn each_kind_of_ocr_gives_its_lines_once() {
+        let word = |text: &str| format!("<Word><Coords points='1,2'/>{}</Word>", equiv(text));
+        let page = |regions: String| {
+            format!(
+                "<?xml version='1.0'?><PcGts><Metadata><Creator>Transkribus</Creator></Metadata>\
+                 <Page>{regions}</Page></PcGts>"
+            )
+        };
+        let (first, second) = (word("Zoe") + &word("paid"), word("five") + &word("pounds"));
+        let (line, region) =
+            (equiv("Zoë paid") + &equiv("Zoo raid"), equiv("Zoë paid\nfive pounds"));
+        let levels = page(format!(
+            "<TextRegion><TextLine>{first}{line}</TextLine><TextLine>{second}</TextLine>{region}</TextRegion>"
+        ));
+        let texts = [
+            ("7.xml", levels[..levels.rfind("</TextRegion>").unwrap()].to_owned()),
+            ("7.xml", levels),
+            ("7.xml", page(format!("<TextRegion><TextLine/>{region}</TextRegion>"))),
+            (
+                "7.xml",
+                "<alto><TextLine><String CONTENT='Zoë'/><SP/>\n<String CONTENT='paid'/></TextLine>\n\
+                 <TextLine><String CONTENT='five'/><String CONTENT='pounds'/></TextLine></alto>"
+                    .into(),
+            ),
+            (
+                "7.hocr",
+                "<html><p><span class='ocr_line'><span class='ocrx_word'>Zoë</span>\n<span class='ocrx_word'>paid\
+                 </span></span><span class='ocr_line'><span class='ocrx_word'>five</span> pounds</span>"
+                    .into(),
+            ),
+            ("7.txt", "Zoë  paid\r\n\r\nfive pounds\n\u{c}".into()),
+        ];
+        for (path, text) in texts {
+            let (format, file) = (Format::of(path, text.as_bytes()).unwrap(), text.as_bytes());
+            let transcript = format.transcript(file);
+            assert_eq!(transcript, "Zoë paid\nfive pounds", "{text}");
+            assert_eq!(format.words(file).shown.text, "Zoë paid five pounds", "{text}");
+            assert_eq!(Phrases::parse("pou* zoe").unwrap().places_in(&transcript), [0..4, 15..21]);
+        }
+    }
 }

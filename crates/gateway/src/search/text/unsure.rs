@@ -3,6 +3,7 @@
 //! Every encoding that is guessed at has ASCII's letters. So only the words with other bytes are in doubt.
 
 use super::{Format, Words};
+use crate::search::words::start;
 
 /// Stands for a byte in doubt. It is a letter, so that a broken word is joined beside it.
 const DOUBT: char = 'ʘ';
@@ -32,6 +33,7 @@ pub(crate) fn may_have_all(unsure: &str, words: &[&str]) -> bool {
 
 /// Each byte in doubt may end a word, stand for up to two letters as ß does, or begin a sign.
 fn may_have(unsure: &str, word: &str) -> bool {
+    let (word, is_start) = start(word).map_or((word, false), |it| (it, true));
     let Some(whole) = 1u64.checked_shl(word.chars().count() as u32) else { return true };
     let mut places = [0; 128];
     for (place, letter) in word.chars().enumerate().filter(|(_, it)| it.is_ascii()) {
@@ -43,7 +45,7 @@ fn may_have(unsure: &str, word: &str) -> bool {
         let is_found = match sign {
             _ if sign.is_ascii_alphanumeric() => {
                 matched = (matched & places[sign as usize]) << 1 | u64::from(follows_doubt);
-                false
+                is_start && matched & whole != 0
             }
             _ if sign.is_ascii() => std::mem::replace(&mut matched, 1) & whole != 0,
             _ => {
