@@ -18,6 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::file::{Shape, Span};
 use crate::folder::{Page, Run};
 use crate::manifest::{self, Manifest};
+use crate::sheets::KeptVolumes;
 use crate::tree::{Below, Bounds, Branch};
 use crate::window::Window;
 use crate::{Error, FileLink, Flaw, FolderEntry, FolderLink, Link};
@@ -109,12 +110,19 @@ pub struct Reader {
     window_bytes: usize,
     shared_window: Option<Arc<Window>>,
     decoded: Option<Arc<Cache<Run, Arc<Page>>>>,
+    pub(crate) volumes: Option<Arc<KeptVolumes>>,
 }
 
 impl Reader {
     /// A reader of the chunks in `source`.
     pub fn new(source: Arc<dyn ChunkSource>) -> Self {
-        Self { source, window_bytes: WINDOW_BYTES, shared_window: None, decoded: None }
+        Self {
+            source,
+            window_bytes: WINDOW_BYTES,
+            shared_window: None,
+            decoded: None,
+            volumes: None,
+        }
     }
 
     /// Keeps so many `pages` of folders decoded, for a reader that resolves many paths. A full one takes about

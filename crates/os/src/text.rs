@@ -30,8 +30,13 @@ pub fn decode(path: &Path) -> io::Result<(String, bool)> {
         let why = format!("it has over {} MiB, so it must be the wrong file", MAX_BYTES >> 20);
         return Err(io::Error::new(io::ErrorKind::FileTooLarge, why));
     }
-    let (text, _, has_errors) = encoding_rs::UTF_8.decode(&bytes);
-    Ok((text.replace("\r\n", "\n").replace('\r', "\n"), has_errors))
+    Ok(from_bytes(&bytes))
+}
+
+/// The same, for a file that has been read already.
+pub fn from_bytes(bytes: &[u8]) -> (String, bool) {
+    let (text, _, has_errors) = encoding_rs::UTF_8.decode(bytes);
+    (text.replace("\r\n", "\n").replace('\r', "\n"), has_errors)
 }
 
 /// The lines of `text` that are not blank, each with its number and with nothing invisible at its ends.

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use ipnet::IpNet;
-use sectionstore_client::text;
+use sectionstore_client::{spreadsheet, text};
 use sectionstore_protocol::notice::List;
 use sectionstore_protocol::zone::Block;
 use sectionstore_steward::seals::Change;
@@ -122,30 +122,18 @@ pub(super) fn parse(text: &str) -> Result<(Vec<Row>, Vec<usize>)> {
         is_address(bare(first)).then(|| line.as_bytes()[first.len()])
     });
     let delimiter = delimiter.unwrap_or(b',');
-    let mut reader = csv::ReaderBuilder::new();
-    // Tables with tabs escape nothing, and providers' names have stray quotes.
-    reader.delimiter(delimiter).quoting(delimiter != b'\t').has_headers(false).flexible(true);
     let (mut blocks, mut headings) = (Vec::new(), Vec::new());
-    for record in reader.from_reader(text.as_bytes()).records() {
+    // Tables with tabs escape nothing, and providers' names have stray quotes.
+    for record in spreadsheet::rows(text, delimiter, delimiter != b'\t') {
         let record = record?;
-        let fields = Vec::from_iter(record.iter().map(bare));
-        // The reader's position is before any blank lines.
-        let number = || {
-            let rest = &text[record.position().map_or(0, |at| at.byte() as usize)..];
-            text::line_at(text, text.len() - rest.trim_start_matches('\n').len())
-        };
-        ensure!(
-            !record.as_slice().contains('\n'),
-            "line {} has a quote that does not end there, and may hide rows: take the quote out",
-            number()
-        );
+        let (fields, number) = (Vec::from_iter(record.cells().map(bare)), || record.line());
         if fields.iter().all(|field| field.is_empty()) {
             continue;
         }
         let is_heading = || {
             !fields[0].starts_with(|c: char| c.is_ascii_digit())
                 && !record
-                    .iter()
+                    .cells()
                     .flat_map(|it| it.split(['\t', ',', ';', ' ']))
                     .any(|it| is_address(bare(it)))
         };

@@ -1,6 +1,6 @@
 //! The files that may be one record in several forms: a master, its JPEG, its thumbnail and its text.
 //!
-//! Nothing states which these are, so [`Reader::forms`] goes by names, and says [how sure](Kinship) it is of each.
+//! Where no [table](crate::sheets) states which these are, [`Reader::forms`] goes by names, and says [how sure](Kinship) it is of each.
 //! A takedown should name them all. A page must not lead to another sheet, and takes only [`Reader::scans`].
 //! `journal/forms.md` has the layouts that were considered.
 

@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use sectionstore_client::sheets::{BadTable, Belonging, TABLE};
 use sectionstore_client::{CollectionVersion, Error, Link, Reader};
 
 use crate::deny::{Admitted, DenyList};
@@ -34,5 +35,16 @@ impl Inside {
             }
             other => other,
         }
+    }
+
+    /// The volume that the file at `path` lies in, at or under this folder. A table that is denied cannot be used.
+    /// Its forms are not judged: [admit](Self::admit) each before it is shown.
+    pub async fn belonging(&self, path: &str) -> Result<Option<Belonging>, Problem> {
+        let Admitted { reader, link, .. } = self.admit("").await?.ok_or(Problem::Denied)?;
+        let Some(mut found) = reader.belonging(&link, path).await? else { return Ok(None) };
+        if self.admit(&found.path(TABLE)).await?.is_none() {
+            found.volume = Err(BadTable::TakenDown);
+        }
+        Ok(Some(found))
     }
 }

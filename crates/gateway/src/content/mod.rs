@@ -81,6 +81,8 @@ const QUICK_BYTES: u64 = 8 << 20;
 const OPENING_RANGES: [&str; 2] = ["bytes=0-", "bytes=0-1"];
 /// Decoding a page of a folder costs several times as much as sending a small file.
 pub(crate) const DECODED_PAGES: usize = 256;
+/// The largest volume fits, and so do about a hundred of 300 sheets.
+const KEPT_VOLUMES_BYTES: u64 = 48 << 20;
 /// Of a file. A table that grows to hold them is built three times.
 const MOST_HEADERS: usize = 12;
 const IMMUTABLE: &str = "public, max-age=31536000, immutable";
@@ -104,7 +106,7 @@ pub(crate) fn router(shared: &Shared, collection: Option<Root>) -> Router {
     let mut reader = Reader::new(shared.cache.clone());
     // Without a cache, nothing of a chunk may be kept.
     if shared.read_ahead.is_some() {
-        reader = reader.with_decoded_pages(DECODED_PAGES);
+        reader = reader.with_decoded_pages(DECODED_PAGES).with_kept_volumes(KEPT_VOLUMES_BYTES);
     }
     let again_or_anew = get(async |content: State<Arc<Content>>, mut request: Parts| {
         if let Some(answer) = content.answer_again(&request) {

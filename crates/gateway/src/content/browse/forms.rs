@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use futures_util::future::join_all;
-use sectionstore_client::Reader;
-use sectionstore_client::forms::{Form, Kinship};
+use sectionstore_client::forms::Kinship;
+use sectionstore_client::{Link, Reader};
 
 use super::optional;
 use crate::content::inside::Inside;
@@ -54,10 +54,9 @@ pub(super) async fn scans_of(top: &Inside, paths: &[String]) -> HashMap<String, 
 pub(super) async fn compare(old: &Inside, new: &Inside, path: &str) -> Result<String, Problem> {
     let ((before, is_whole), (after, is_whole_too)) =
         tokio::try_join!(forms_of(old, path), forms_of(new, path))?;
-    let all =
-        BTreeSet::from_iter(before.values().chain(after.values()).map(|it| (it.kinship, &it.path)));
+    let all = BTreeSet::from_iter(before.iter().chain(&after).map(|(path, it)| (it.0, path)));
     for (kinship, path) in all {
-        let [was, is] = [&before, &after].map(|forms| forms.get(path).map(|it| &it.link));
+        let [was, is] = [&before, &after].map(|forms| forms.get(path).map(|it| &it.1));
         if was == is {
             continue;
         }
@@ -69,7 +68,8 @@ pub(super) async fn compare(old: &Inside, new: &Inside, path: &str) -> Result<St
             (None, _) => "added",
         };
         return Ok(match kinship {
-            Kinship::Beside => {
+            None => format!("This record has changed since: {path} has been {fate}."),
+            Some(Kinship::Beside) => {
                 format!("This record has changed since: {} has been {fate}.", parent(path).1)
             }
             _ => format!(
@@ -83,11 +83,21 @@ pub(super) async fn compare(old: &Inside, new: &Inside, path: &str) -> Result<St
     })
 }
 
-/// By their paths, and whether those are all.
-async fn forms_of(top: &Inside, path: &str) -> Result<(BTreeMap<String, Form>, bool), Problem> {
+/// By their paths. One that a table states has no kinship, as nothing is guessed.
+type Found = BTreeMap<String, (Option<Kinship>, Option<Link>)>;
+
+/// And whether those are all.
+async fn forms_of(top: &Inside, path: &str) -> Result<(Found, bool), Problem> {
+    if let Some(stated) = top.belonging(path).await?.filter(|it| it.sheets().next().is_some()) {
+        let forms = stated.sheets().flat_map(|(_, sheet)| stated.forms(sheet));
+        return Ok((forms.map(|it| (it.path, (None, it.link.map(Link::File)))).collect(), true));
+    }
     let (folder, name) = parent(path);
     let found =
         reader(top).await?.forms(&top.place.root, (folder, &[name]), MOST_ENTRIES, false).await?;
-    let forms = found.of_each.into_iter().flatten().map(|it| (it.path.clone(), it));
-    Ok((forms.collect(), found.gap.is_none()))
+    let forms = found.of_each.into_iter().flatten();
+    Ok((
+        forms.map(|it| (it.path, (Some(it.kinship), Some(it.link)))).collect(),
+        found.gap.is_none(),
+    ))
 }
