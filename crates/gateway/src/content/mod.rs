@@ -41,8 +41,8 @@ use tokio::time::{Instant, timeout};
 use tracing::warn;
 
 use self::body::{Paced, Pieces};
-use self::browse::PageQuery;
 pub(crate) use self::browse::SortedFolders;
+use self::browse::{Abouts, PageQuery};
 use self::dimensions::Sizes;
 use self::download::{Download, WINDOW_BYTES};
 use self::labels::Labels;
@@ -83,6 +83,8 @@ const OPENING_RANGES: [&str; 2] = ["bytes=0-", "bytes=0-1"];
 pub(crate) const DECODED_PAGES: usize = 256;
 /// The largest volume fits, and so do about a hundred of 300 sheets.
 const KEPT_VOLUMES_BYTES: u64 = 48 << 20;
+/// The query of a thumbnail's URL. The browser knows which it will need next, so nothing is read ahead.
+const THUMBNAIL: &str = "thumbnail";
 /// Of a file. A table that grows to hold them is built three times.
 const MOST_HEADERS: usize = 12;
 const IMMUTABLE: &str = "public, max-age=31536000, immutable";
@@ -96,6 +98,7 @@ struct Content {
     reader: Reader,
     labels: Labels,
     sizes: Sizes,
+    abouts: Abouts,
     misses: Arc<Misses>,
     popularity: Popularity,
     ready: ReadyAnswers,
@@ -128,6 +131,7 @@ pub(crate) fn router(shared: &Shared, collection: Option<Root>) -> Router {
         reader,
         labels: Labels::new(),
         sizes: Sizes::new(),
+        abouts: Abouts::new(shared.read_ahead.is_some()),
         misses: Arc::new(Misses::new()),
         popularity: Popularity::new(),
         ready: ReadyAnswers::new(),
@@ -402,8 +406,9 @@ impl Content {
         began: Instant,
     ) -> Body {
         let (bytes, is_head) = (range.end - range.start, request.method == Method::HEAD);
+        let may_go_on = !is_head && request.uri.query() != Some(THUMBNAIL);
         let delivered =
-            self.shared.read_ahead.as_ref().filter(|_| !is_head).and_then(|read_ahead| {
+            self.shared.read_ahead.as_ref().filter(|_| may_go_on).and_then(|read_ahead| {
                 let (place, file, source) = (place.clone(), file.clone(), source(request));
                 let read = FileRead { place, file, range, source, asked: began };
                 read_ahead

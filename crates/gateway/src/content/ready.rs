@@ -17,7 +17,7 @@ use sectionstore_protocol::Address;
 use tokio::time::Instant;
 
 use super::body::{self, PIECE_BYTES};
-use super::{Content, identity, mirrors};
+use super::{Content, THUMBNAIL, identity, mirrors};
 use crate::names::Start;
 use crate::place::Location;
 
@@ -55,7 +55,7 @@ fn is_plain(request: &Parts) -> bool {
     let matters =
         |name: &str| name.starts_with("if-") || ["range", "x-forwarded-prefix"].contains(&name);
     request.method == Method::GET
-        && request.uri.query().is_none()
+        && request.uri.query().is_none_or(|query| query == THUMBNAIL)
         && request.uri.path().len() <= MOST_PATH_BYTES
         && !request.headers.keys().any(|name| matters(name.as_str()))
         && !mirrors::is_rclone(&request.headers)

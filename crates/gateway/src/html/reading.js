@@ -48,6 +48,8 @@ if (player) {
   player.onerror = player.onloadedmetadata = player.onresize = judge;
   judge();
 }
+const transcript = document.getElementById("transcript"), mark = transcript?.querySelector("mark");
+if (mark) transcript.scrollTop = mark.offsetTop - transcript.clientHeight / 3;
 if (copy) {
   copy.hidden = false;
   // The newer way needs HTTPS.

@@ -35,7 +35,6 @@ use tracing::warn;
 use self::follow::{Feed, Follower};
 use self::home::Home;
 use self::index::{Index, View};
-#[allow(unused_imports, reason = "for the page of a sheet")]
 pub(crate) use self::text::Format;
 pub(crate) use self::unsearched::{LeftOut, Unsearched};
 pub(crate) use self::words::Phrases;

@@ -50,7 +50,6 @@ impl Phrases {
     }
 
     /// Where `text` has any of the words, in order.
-    #[allow(dead_code, reason = "for the page of a sheet")]
     pub fn places_in(&self, text: &str) -> Vec<Range<usize>> {
         let mut places = Vec::new();
         self.analyzer().token_stream(text).process(&mut |word| {

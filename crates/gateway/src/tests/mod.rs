@@ -16,6 +16,7 @@ mod read_ahead;
 mod ready;
 mod resuming;
 mod search;
+mod sheets;
 mod slow;
 mod stop;
 mod texts;

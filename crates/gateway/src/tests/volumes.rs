@@ -18,7 +18,7 @@ pub fn unzip(bytes: Vec<u8>) -> Vec<(String, Vec<u8>)> {
     files
 }
 
-fn png(width: u32, height: u32) -> Vec<u8> {
+pub fn png(width: u32, height: u32) -> Vec<u8> {
     [PNG, b"\0\0\0\rIHDR", &width.to_be_bytes(), &height.to_be_bytes(), &[0; 9]].concat()
 }
 

@@ -12,11 +12,20 @@ use crate::problem::Problem;
 use crate::proxy;
 
 impl PageRequest<'_> {
-    /// It names the version by number. As a re-founding can undo that, it has the version's link too.
     pub(super) fn citation(&self) -> Markup {
+        self.citation_of(usize::MAX, &[])
+    }
+
+    /// It has the first `depth` names of the path, and then these `words`. It names the version by number. As a
+    /// re-founding can undo that, it has the version's link too.
+    pub(super) fn citation_of(&self, depth: usize, words: &[&String]) -> Markup {
         let url = self.site() + &self.page_url(self.lasting_root());
         let archive = (self.version.is_some() || self.is_in_collection()).then(|| self.top_name());
-        let words = Vec::from_iter(archive.into_iter().chain(self.names())).join(", ");
+        let path = archive.into_iter().chain(self.names().take(depth));
+        let mut words = Vec::from_iter(path.chain(words.iter().map(|it| it.as_str())));
+        // A folder may be named as its title.
+        words.dedup();
+        let words = words.join(", ");
         html! {
             p #citation {
                 @if !words.is_empty() { (words) ". " }
@@ -96,8 +105,12 @@ impl PageRequest<'_> {
 
     fn page_url(&self, root: Root) -> String {
         let is_file = matches!(self.admitted.link, Link::File(_));
-        proxy::url(&Reference::new(root, &self.place.path).url())
-            + if is_file { "?view" } else { "/" }
+        let url = proxy::url(&Reference::new(root, &self.place.path).url());
+        match self.asked.sheet() {
+            _ if !is_file => url + "/",
+            Some(number) => format!("{url}?view&sheet={number}"),
+            None => url + "?view",
+        }
     }
 
     /// The scheme and host by which the reader has come.

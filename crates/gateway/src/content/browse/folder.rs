@@ -1,12 +1,17 @@
 //! One page of a folder's listing, in natural order. The collection's is the archive's front page.
+//! A [`volume`] has its thumbnails there, unless its files are asked for.
 
 use std::borrow::Borrow;
 use std::collections::{BTreeMap, HashSet};
 
 use maud::{Markup, html};
+use sectionstore_client::sheets::About;
 use sectionstore_client::{FolderEntry, FolderLink, Link, Reference, escape};
 
-use super::{PageQuery, PageRequest, ROWS, TEXT_BYTES, hits, href, optional, turn};
+use super::sheets::Sheets;
+use super::{
+    Heading, PageRequest, ROWS, TEXT_BYTES, about, hits, href, optional, turn, unusable, volume,
+};
 use crate::content::{media, zip};
 use crate::html::{number, size};
 use crate::natural::{SortKey, fold};
@@ -99,11 +104,16 @@ async fn select(
     Ok((KeptEntries::of_sorted(&matches, from), sorted.introductions.clone()))
 }
 
-pub(super) async fn page(
-    visit: &PageRequest<'_>,
-    folder: FolderLink,
-    asked: &PageQuery,
-) -> Result<Markup, Problem> {
+/// A listing, or a volume's thumbnails.
+struct Contents {
+    markup: Markup,
+    /// Whether it is the unfiltered first page.
+    is_opening: bool,
+    has_images: bool,
+}
+
+pub(super) async fn page(visit: &PageRequest<'_>, folder: FolderLink) -> Result<Markup, Problem> {
+    let asked = visit.asked;
     let from = asked.from.strip_suffix('/').map_or((&*asked.from, true), |name| (name, false));
     let from = (!asked.from.is_empty()).then(|| SortKey::new(from.0, from.1));
     // No name is longer, and each word costs a search of every name.
@@ -116,58 +126,120 @@ pub(super) async fn page(
     {
         return Ok(page);
     }
-    let mut served = HashSet::new();
-    for entry in window.rows.values().take(ROWS).chain(&introductions) {
-        served.extend(visit.admitted.serves(entry).await?.then_some(&entry.name));
-    }
-    let introduction =
-        introductions.iter().filter(|it| served.contains(&it.name)).min_by_key(|it| &it.name);
-    let is_opening = words.is_empty() && window.before == 0;
-    let introduction = match introduction {
-        Some(FolderEntry { link: Link::File(file), .. })
-            if is_opening && file.bytes() <= TEXT_BYTES =>
-        {
-            optional(visit.start_of(file, TEXT_BYTES)).await
-        }
-        _ => None,
-    };
+    let wants_files = asked.files.is_some() || from.is_some() || !words.is_empty();
+    let (contents, about, introduction) = tokio::join!(
+        Box::pin(contents(visit, folder, &window, wants_files)),
+        visit.about(visit.admitted),
+        optional(introduction(visit, &introductions)),
+    );
+    let Contents { markup, is_opening, has_images } = contents?;
 
-    let here = visit.folder_url(usize::MAX);
+    let (here, name) = (visit.folder_url(usize::MAX), visit.name());
     let lasting = url(&Reference::new(visit.lasting_root(), &visit.place.path).url());
+    let subject = about.title.as_deref().unwrap_or(name);
+    let depth = visit.names().count();
+    let reference = html! { @if subject != name && depth > 0 { div { dt { "Folder" } dd { bdi { (name) } } } } };
+    let cited = Vec::from_iter([&about.title, &about.date].into_iter().flatten());
     let main = html! {
-        h1 { bdi { (visit.name()) } }
-        @if let Some(text) = introduction { (paragraphs(&media::decode(&text, true))) }
+        h1 { bdi { (subject) } }
+        (about::facts(&about, reference))
+        @if let Some(text) = introduction.flatten().filter(|_| is_opening) { (paragraphs(&text)) }
         (hits::form(&here, ""))
-        div .bar {
-            p #count { (count(&window, &asked.q, &here)) }
-            @if window.total > FEW || !words.is_empty() {
-                form role="search" aria-label="Names" action=(here) {
-                    input type="search" name="q" value=(asked.q) placeholder="Part of a file's name"
-                        aria-label="Filter this folder by name";
-                    button { "Filter" }
-                }
-            }
-        }
-        @if !window.rows.is_empty() {
-            table .entries aria-describedby="count" {
-                thead { tr { th scope="col" { "Name" } th .n scope="col" { "Size" } } }
-                tbody { @for entry in window.rows.values().take(ROWS) { (row(entry, served.contains(&entry.name), &here)) } }
-            }
-        }
-        (pager(&window, &asked.q, &here))
+        (markup)
         p .buttons {
             @if (1..=zip::MOST_ENTRIES).contains(&visit.admitted.link.entries()) {
                 a .button href={ (lasting) "/?zip" } rel="nofollow" {
                     "Download all as a ZIP " small { (size(visit.admitted.link.bytes())) }
                 }
             }
-            @if window.rows.values().any(|entry| media::image_rank(&entry.name).is_some()) {
-                a href={ (lasting) "/?iiif" } rel="nofollow" { "IIIF manifest" }
+            @if has_images { a href={ (lasting) "/?iiif" } rel="nofollow" { "IIIF manifest" } }
+        }
+        details { summary { "Cite this folder" } (visit.citation_of(depth, &cited)) }
+    };
+    Ok(visit.framed(Heading { subject, depth, above: None, to_here: "" }, main).await)
+}
+
+/// The text of the first of a folder's `introductions` that is served, without the lines that state its title.
+async fn introduction(
+    visit: &PageRequest<'_>,
+    introductions: &[FolderEntry],
+) -> Result<Option<String>, Problem> {
+    let mut served = Vec::new();
+    for entry in introductions {
+        served.extend(visit.admitted.serves(entry).await?.then_some(entry));
+    }
+    let Some(FolderEntry { name, link: Link::File(file) }) =
+        served.into_iter().min_by_key(|it| &it.name).filter(|it| it.link.bytes() <= TEXT_BYTES)
+    else {
+        return Ok(None);
+    };
+    let text = media::decode(&visit.start_of(file, TEXT_BYTES).await?, true);
+    Ok(Some(if about::NAMES.contains(&&**name) { About::parse(&text).1.into() } else { text }))
+}
+
+async fn contents(
+    visit: &PageRequest<'_>,
+    folder: FolderLink,
+    window: &KeptEntries,
+    wants_files: bool,
+) -> Result<Contents, Problem> {
+    let here = visit.folder_url(usize::MAX);
+    let unread = html! { p .note { "This volume's sheets cannot be read just now, so it is shown as files." } };
+    let (note, is_volume) = match optional(visit.volume(folder)).await {
+        Some(Some(Ok(volume))) if !wants_files => {
+            let sheets = Sheets { inside: visit.inside(), volume };
+            match optional(volume::thumbnails(visit, &sheets)).await {
+                Some(markup) => {
+                    let is_opening = visit.asked.sheet().is_none_or(|it| it <= ROWS);
+                    let mut scans = sheets
+                        .volume
+                        .sheets
+                        .iter()
+                        .flat_map(|it| it.image.as_ref().or(it.master.as_ref()));
+                    let has_images = scans.any(|it| media::image_rank(it).is_some());
+                    return Ok(Contents { markup, is_opening, has_images });
+                }
+                None => (unread, true),
             }
         }
-        details { summary { "Cite this folder" } (visit.citation()) }
+        Some(Some(Ok(_))) => (html! { p { a href=(here) { "Show the sheets" } } }, true),
+        Some(Some(Err(why))) => (unusable(&why), false),
+        Some(None) => (html! {}, false),
+        None => (unread, false),
     };
-    Ok(visit.frame("", main).await)
+    let rows = Vec::from_iter(window.rows.values().take(ROWS));
+    let mut served = Vec::new();
+    for entry in &rows {
+        served.extend(visit.admitted.serves(entry).await?.then_some(*entry));
+    }
+    let abouts = visit.abouts(&served).await;
+    let served = HashSet::<&str>::from_iter(served.iter().map(|it| &*it.name));
+    let filter = &visit.asked.q;
+    let all = if is_volume { format!("{here}?files") } else { here.clone() };
+    let markup = html! {
+        (note)
+        div .bar {
+            p #count { (count(window, filter, &all)) }
+            @if window.total > FEW || !filter.trim().is_empty() {
+                form role="search" aria-label="Names" action=(here) {
+                    input type="search" name="q" value=(filter) placeholder="Part of a file's name"
+                        aria-label="Filter this folder by name";
+                    button { "Filter" }
+                }
+            }
+        }
+        @if !rows.is_empty() {
+            table .entries aria-describedby="count" {
+                thead { tr { th scope="col" { "Name" } th .n scope="col" { "Size" } } }
+                tbody { @for entry in &rows {
+                    (row(entry, served.contains(&*entry.name), abouts.get(&*entry.name), &here))
+                } }
+            }
+        }
+        (pager(window, filter, (&here, &all)))
+    };
+    let has_images = window.rows.values().any(|entry| media::image_rank(&entry.name).is_some());
+    Ok(Contents { markup, is_opening: filter.trim().is_empty() && window.before == 0, has_images })
 }
 
 fn paragraphs(text: &str) -> Markup {
@@ -176,28 +248,28 @@ fn paragraphs(text: &str) -> Markup {
     html! { div .introduction { @for paragraph in paragraphs { p dir="auto" { (paragraph) } } } }
 }
 
-fn count(
-    KeptEntries { rows, before, total, .. }: &KeptEntries,
-    filter: &str,
-    here: &str,
-) -> Markup {
+fn count(KeptEntries { rows, before, total, .. }: &KeptEntries, filter: &str, all: &str) -> Markup {
     let shown = rows.len().min(ROWS);
     html! {
         @if shown > 0 && shown < *total { (number(before + 1)) " to " (number(before + shown)) " of " }
         @match total { 0 => "No items", 1 => "1 item", _ => { (number(total)) " items" } }
         @if !filter.trim().is_empty() {
-            " with “" bdi { (filter) } "”. " a href=(here) { "Show all" }
+            " with “" bdi { (filter) } "”. " a href=(all) { "Show all" }
         }
     }
 }
 
-fn row(entry: &FolderEntry, is_served: bool, here: &str) -> Markup {
+fn row(entry: &FolderEntry, is_served: bool, about: Option<&About>, here: &str) -> Markup {
+    let title = about.and_then(|it| it.title.as_ref()).filter(|it| **it != entry.name);
+    let details =
+        title.map(|_| &entry.name).into_iter().chain(about.and_then(|it| it.date.as_ref()));
     let is_folder = matches!(entry.link, Link::Folder(_));
     html! {
         tr .folder[is_folder] {
             @if is_served {
                 td { a href={ (here) (href(entry)) } {
-                    bdi { (entry.name) } @if is_folder { span .spoken { " (folder)" } }
+                    bdi { (title.unwrap_or(&entry.name)) } @if is_folder { span .spoken { " (folder)" } }
+                    @for detail in details { " " small { bdi { (detail) } } }
                 } }
                 td .n { (size(entry.link.bytes())) }
             } @else {
@@ -207,7 +279,8 @@ fn row(entry: &FolderEntry, is_served: bool, here: &str) -> Markup {
     }
 }
 
-fn pager(window: &KeptEntries, filter: &str, here: &str) -> Markup {
+/// The first page without a filter is at `all`.
+fn pager(window: &KeptEntries, filter: &str, (here, all): (&str, &str)) -> Markup {
     let url = |from: Option<&FolderEntry>| {
         let from = from.map(|FolderEntry { name, link }| {
             format!(
@@ -218,7 +291,7 @@ fn pager(window: &KeptEntries, filter: &str, here: &str) -> Markup {
         });
         let filter = (!filter.is_empty()).then(|| format!("q={}", escape(filter)));
         let query = Vec::from_iter(filter.into_iter().chain(from)).join("&");
-        format!("{here}{}{query}", if query.is_empty() { "" } else { "?" })
+        if query.is_empty() { all.to_owned() } else { format!("{here}?{query}") }
     };
     let previous = window.previous.values().next().filter(|_| window.before > ROWS);
     let previous = (window.before > 0).then(|| url(previous));

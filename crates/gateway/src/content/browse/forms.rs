@@ -55,6 +55,7 @@ pub(super) async fn compare(old: &Inside, new: &Inside, path: &str) -> Result<St
     let ((before, is_whole), (after, is_whole_too)) =
         tokio::try_join!(forms_of(old, path), forms_of(new, path))?;
     let all = BTreeSet::from_iter(before.iter().chain(&after).map(|(path, it)| (it.0, path)));
+    let are_both_stated = all.iter().all(|it| it.0.is_none());
     for (kinship, path) in all {
         let [was, is] = [&before, &after].map(|forms| forms.get(path).map(|it| &it.1));
         if was == is {
@@ -62,6 +63,8 @@ pub(super) async fn compare(old: &Inside, new: &Inside, path: &str) -> Result<St
         }
         let shown = async |top: &Inside| Ok::<_, Problem>(top.admit(path).await?.map(|it| it.link));
         let fate = match (shown(old).await?, shown(new).await?) {
+            // The file is in both versions, and only one table has it in the sheet's row.
+            (was, is) if was == is && was.is_some() && are_both_stated => "paired otherwise",
             (was, is) if was == is => continue,
             (Some(_), Some(_)) => "replaced",
             (Some(_), None) => "removed",

@@ -1,15 +1,20 @@
 //! The pages for readers: a [`folder`]'s listing and a [`record`]'s page. A folder also has [`hits`] and an [`iiif`] manifest.
+//! Where a table states a folder's [`sheets`], a [`volume`]'s thumbnails and a [`sheet`]'s page take their places.
 //!
-//! Both pages find their few entries in the [`sorted`] folder. Where there is no room to keep a folder, they
+//! The first two find their few entries in the [`sorted`] folder. Where there is no room to keep a folder, they
 //! scan its manifests in any order, which takes the same memory for any size. `journal/pages.md` has the times.
 
+mod about;
 mod citation;
 mod folder;
 mod forms;
 mod hits;
 mod iiif;
 mod record;
+mod sheet;
+mod sheets;
 mod sorted;
+mod volume;
 
 use std::time::Duration;
 
@@ -20,6 +25,7 @@ use axum::response::{IntoResponse, Response};
 use futures_util::TryStreamExt;
 use futures_util::stream::BoxStream;
 use maud::{Markup, PreEscaped, html};
+use sectionstore_client::sheets::{BadTable, TABLE};
 use sectionstore_client::{
     CollectionVersion, Error, FileLink, FolderEntry, FolderLink, Link, Reader, Reference, Root,
     escape,
@@ -27,6 +33,7 @@ use sectionstore_client::{
 use serde::Deserialize;
 use tokio::time::timeout;
 
+pub(super) use self::about::Abouts;
 pub(crate) use self::sorted::SortedFolders;
 use super::Content;
 use super::inside::Inside;
@@ -53,13 +60,17 @@ const TEXT_BYTES: u64 = 32 * 1024;
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub(super) struct PageQuery {
-    /// Words that a name must have.
+    /// Words that a name must have, or that are marked in a transcript.
     q: String,
     /// The first name to list, with a final slash if it is a folder's.
     from: String,
     search: Option<String>,
     /// Of the hits, counted from 1.
     page: Option<String>,
+    /// Of a volume, counted from 1.
+    sheet: String,
+    /// Asks for a volume's listing.
+    files: Option<String>,
     json: Option<String>,
     zip: Option<String>,
     iiif: Option<String>,
@@ -80,6 +91,11 @@ impl PageQuery {
             || asked.search.as_ref().or(asked.zip.as_ref()).or(asked.iiif.as_ref()).is_some();
         (is_view || is_for_people && matches!(link, Link::Folder(_))).then_some(asked)
     }
+
+    /// A citation may be copied with the stop that follows it.
+    fn sheet(&self) -> Option<usize> {
+        self.sheet.trim_end_matches(|c: char| c.is_ascii_punctuation()).parse().ok()
+    }
 }
 
 /// A request for a page.
@@ -91,6 +107,18 @@ struct PageRequest<'a> {
     version: Option<&'a CollectionVersion>,
     place: &'a Location,
     admitted: &'a Admitted,
+    asked: &'a PageQuery,
+}
+
+/// What a page is about, and where it stands.
+struct Heading<'a> {
+    subject: &'a str,
+    /// How many folders lie above it.
+    depth: usize,
+    /// The title of the last of those, if it is known.
+    above: Option<&'a str>,
+    /// The query with which that folder shows the subject.
+    to_here: &'a str,
 }
 
 impl Content {
@@ -102,7 +130,7 @@ impl Content {
         admitted: &Admitted,
         asked: &PageQuery,
     ) -> Result<Response, Problem> {
-        let visit = PageRequest { content: self, request, root, version, place, admitted };
+        let visit = PageRequest { content: self, request, root, version, place, admitted, asked };
         match (&admitted.link, &asked.search) {
             (Link::File(file), _) => visit.send(record::page(&visit, file).await?).await,
             (Link::Folder(folder), Some(words)) => {
@@ -114,9 +142,7 @@ impl Content {
             (Link::Folder(folder), None) if asked.zip.is_some() => {
                 self.zip((visit.inside(), admitted), (*folder, visit.name()), request).await
             }
-            (Link::Folder(folder), None) => {
-                visit.send(folder::page(&visit, *folder, asked).await?).await
-            }
+            (Link::Folder(folder), None) => visit.send(folder::page(&visit, *folder).await?).await,
         }
     }
 }
@@ -212,21 +238,26 @@ impl PageRequest<'_> {
 
     /// The whole page. `to_here` is the query with which the folder above lists this entry.
     async fn frame(&self, to_here: &str, main: Markup) -> Markup {
-        let (title, depth) = (&self.content.shared.title, self.names().count());
+        let depth = self.names().count();
+        self.framed(Heading { subject: self.name(), depth, above: None, to_here }, main).await
+    }
+
+    async fn framed(&self, heading: Heading<'_>, main: Markup) -> Markup {
+        let Heading { subject, depth, above: title, to_here } = heading;
         let top = if self.is_in_collection() { "Home" } else { self.top_name() };
         let later = self.later_version().await;
         let above = [top].into_iter().chain(self.names()).take(depth).enumerate();
         let main = html! {
             @if depth > 0 {
                 nav .path aria-label="Folders above" { ol { @for (at, name) in above {
-                    @let query = if at + 1 == depth { to_here } else { "" };
+                    @let (query, name) = if at + 1 == depth { (to_here, title.unwrap_or(name)) } else { ("", name) };
                     li { a href={ (self.folder_url(at)) (query) } { bdi { (name) } } }
                 } } }
             }
             (later)
             (main)
         };
-        html::reading(title, self.name(), main)
+        html::reading(&self.content.shared.title, subject, main)
     }
 
     /// Up to `bytes` from the start of a file.
@@ -236,6 +267,11 @@ impl PageRequest<'_> {
         let pieces = self.admitted.reader.read(file, 0..bytes.min(file.bytes()));
         Ok(pieces.map_ok(Vec::from).try_concat().await?)
     }
+}
+
+/// Says why a volume is shown as plain files.
+fn unusable(why: &BadTable) -> Markup {
+    html! { p .note { "This volume is shown as files. Its " (TABLE) " cannot be used, as " bdi { (why) } "." } }
 }
 
 /// The outcome of `work`, if it is good and comes soon.

@@ -1,6 +1,6 @@
 //! A record's page: the record itself if a browser can show it, and the way to its neighbours.
 //!
-//! Files that differ only in their extension count as forms of one record, as `7.tif`, `7.jpg` and
+//! Where no table makes it a [`sheet`], files that differ only in their extension count as forms of one record, as `7.tif`, `7.jpg` and
 //! `7.xml` do. They are offered together, and "next" leads past them.
 
 use std::cmp::Ordering;
@@ -10,7 +10,7 @@ use maud::{Markup, html};
 use sectionstore_client::forms::split;
 use sectionstore_client::{FileLink, FolderEntry, Link, Reference, escape};
 
-use super::{PageRequest, ROWS, TEXT_BYTES, href, optional, turn};
+use super::{PageRequest, ROWS, TEXT_BYTES, href, optional, sheet, turn, unusable};
 use crate::content::media::{self, PICTURES, SNIFF_BYTES};
 use crate::deny::Admitted;
 use crate::html::size;
@@ -122,10 +122,17 @@ pub(super) async fn page(visit: &PageRequest<'_>, file: &FileLink) -> Result<Mar
     let named = media::by_name(&visit.place.path);
     // Even where the name gives the type, a record that cannot be read should get a page that says so.
     let wanted = if named.is_none_or(is_text) { TEXT_BYTES } else { SNIFF_BYTES };
-    let around = async { Ok(optional(Around::find(visit)).await) };
-    let (start, around) = tokio::try_join!(visit.start_of(file, wanted), around)?;
-    let (is_alone, around) = (around.is_none(), around.unwrap_or_default());
+    let top = visit.top(&visit.place.root, visit.version);
+    let found = async { Ok(optional(Box::pin(top.belonging(&visit.place.path))).await.flatten()) };
+    let (start, found) = tokio::try_join!(visit.start_of(file, wanted), found)?;
     let mime = media::kind(named, &start);
+    if let Some(found) = &found
+        && let Some(page) = Box::pin(sheet::page(visit, found, mime)).await
+    {
+        return Ok(page);
+    }
+    let around = optional(Around::find(visit)).await;
+    let (is_alone, around) = (around.is_none(), around.unwrap_or_default());
 
     let (name, url) =
         (visit.name(), proxy::url(&Reference::new(visit.lasting_root(), &visit.place.path).url()));
@@ -140,8 +147,10 @@ pub(super) async fn page(visit: &PageRequest<'_>, file: &FileLink) -> Result<Mar
         } @else if let Some((form, mime)) = around.form_among(types) {
             (embedded(mime, &url_of(form), name))
             p { small { "Not all browsers can show this file, so this is " bdi { (form.name) } ", which lies beside it." } }
+        } @else if is_text(mime) {
+            (beginning(&url, &start, file))
         } @else {
-            (other(mime, &url, name, &start, file))
+            (other(mime, &url, name))
         }
     };
     let main = html! {
@@ -154,6 +163,7 @@ pub(super) async fn page(visit: &PageRequest<'_>, file: &FileLink) -> Result<Mar
             }
         }
         @if is_alone { p .note { "Its folder cannot be read just now, so there is no way to the next record." } }
+        @if let Some(Err(why)) = found.as_ref().map(|it| &it.volume) { (unusable(why)) }
         (shown)
         div .columns {
             section {
@@ -178,10 +188,18 @@ fn is_text(mime: &str) -> bool {
         || ["application/json", "application/yaml"].contains(&mime)
 }
 
+/// A file that is no text, as well as browsers can show it.
+pub(super) fn shown(mime: &str, url: &str, name: &str) -> Markup {
+    match media::shown_for(mime).contains(&mime) {
+        true => embedded(mime, url, name),
+        false => other(mime, url, name),
+    }
+}
+
 /// An image or a recording of a type that browsers show.
 fn embedded(mime: &str, url: &str, name: &str) -> Markup {
     if PICTURES.contains(&mime) {
-        return picture(url, name);
+        return picture(mime, url, name);
     }
     // The type does not tell the codec, so the script shows the note if the player fails.
     html! {
@@ -201,7 +219,7 @@ fn player(mime: &str, url: &str, name: &str) -> Markup {
 }
 
 /// Without the script, the link leads to the browser's own zoom.
-fn picture(url: &str, name: &str) -> Markup {
+fn picture(mime: &str, url: &str, name: &str) -> Markup {
     html! {
         div #stage tabindex="0" role="group" aria-label="The image" { img src=(url) alt=(split(name).0); }
         div .bar {
@@ -211,21 +229,27 @@ fn picture(url: &str, name: &str) -> Markup {
                 button data-key="0" aria-keyshortcuts="0" { "Fit" }
                 small .wide { "Keys: + and − zoom, ← and → turn the page, or move it while zoomed." }
             }
+            // What is transparent lies on white, which would hide white lines.
+            @if mime != "image/jpeg" { label { input #on-black type="checkbox"; " On black" } }
             a href=(url) { "Open the image alone" }
         }
     }
 }
 
-fn other(mime: &str, url: &str, name: &str, start: &[u8], file: &FileLink) -> Markup {
+fn beginning(url: &str, start: &[u8], file: &FileLink) -> Markup {
+    html! {
+        pre dir="auto" { "\n" (media::decode(start, start.len() as u64 == file.bytes())) }
+        @if (start.len() as u64) < file.bytes() {
+            p { "This is its beginning. " a href=(url) { "Open the whole text" } }
+        }
+    }
+}
+
+fn other(mime: &str, url: &str, name: &str) -> Markup {
     html! {
         @if mime.starts_with("audio/") || mime.starts_with("video/") {
             p .note { "Many browsers cannot play this kind of file, or play only a part, such as a film's sound. You can download it." }
             (player(mime, url, name))
-        } @else if is_text(mime) {
-            pre dir="auto" { "\n" (media::decode(start, start.len() as u64 == file.bytes())) }
-            @if (start.len() as u64) < file.bytes() {
-                p { "This is its beginning. " a href=(url) { "Open the whole text" } }
-            }
         } @else if mime == "application/pdf" || mime == "text/html" {
             // Phones show no PDF within a page, and do not fetch a lazy frame that is hidden.
             iframe .wide loading="lazy" src=(url) title=(name) {}

@@ -176,7 +176,6 @@ impl Format {
     }
 
     /// The words as a reader is shown them, with a line end after each line or paragraph.
-    #[allow(dead_code, reason = "for the page of a sheet")]
     pub fn transcript(self, file: &[u8]) -> String {
         let ([likely, _], mut words) = (media::encodings(file, true), no_words());
         words.shown.keeps_lines = true;

@@ -1,0 +1,80 @@
+//! What a volume's page has in place of a listing: its sheets' thumbnails, in order.
+
+use maud::{Markup, html};
+
+use super::sheets::{Sheet, Sheets};
+use super::{PageRequest, ROWS, turn};
+use crate::content::media;
+use crate::html::number;
+use crate::problem::Problem;
+
+/// So many thumbnails are in view at first. The others are fetched as they come near it.
+const AT_ONCE: usize = 6;
+
+/// The query with which a volume's page shows the sheet with this `number`.
+pub(super) fn query(number: usize) -> String {
+    match (number - 1) / ROWS {
+        0 => String::new(),
+        page => format!("?sheet={}", page * ROWS + 1),
+    }
+}
+
+/// The page of thumbnails that has the sheet which is asked for. It has as many as a listing has rows, which
+/// keeps a reader light even if the browser fetches them all at once.
+pub(super) async fn thumbnails(
+    visit: &PageRequest<'_>,
+    sheets: &Sheets,
+) -> Result<Markup, Problem> {
+    let total = sheets.count();
+    let start = (visit.asked.sheet().unwrap_or(1).clamp(1, total) - 1) / ROWS * ROWS;
+    let end = total.min(start + ROWS);
+    let shown = sheets.judge(start..end).await?;
+    let (here, lasting) = (sheets.url(visit.root), sheets.url(&visit.lasting_root()));
+    let to = |at: usize| here.clone() + &query(at + 1);
+    Ok(html! {
+        div .bar {
+            p #count {
+                @if total > ROWS { (number(start + 1)) " to " (number(end)) " of " }
+                (number(total)) @if total == 1 { " sheet" } @else { " sheets" }
+            }
+            a href={ (here) "?files" } { "Show the files" }
+        }
+        @if total > ROWS {
+            nav .parts aria-label="Parts of this volume" { @for at in (0..total).step_by(ROWS) {
+                a href=(to(at)) aria-current=[(at == start).then_some("page")] {
+                    (number(at + 1)) "–" (number(total.min(at + ROWS)))
+                }
+            } }
+        }
+        ol .sheets aria-label="Sheets" start=(start + 1) { @for (at, sheet) in shown.iter().enumerate() {
+            li id={ "sheet-" (start + at + 1) } {
+                @if let Some(sheet) = sheet {
+                    a href={ (here) (sheet.href()) } {
+                        (picture(sheet, &lasting, at >= AT_ONCE)) bdi { (sheet.label()) }
+                    }
+                } @else {
+                    span .picture { "Taken down" }
+                }
+            }
+        } }
+        @if total > ROWS {
+            nav .bar aria-label="Pages of thumbnails" {
+                (turn("prev", (start > 0).then(|| to(start - ROWS))))
+                (turn("next", (end < total).then(|| to(end))))
+            }
+        }
+    })
+}
+
+fn picture(sheet: &Sheet, folder: &str, is_lazy: bool) -> Markup {
+    let mime = sheet.scan().and_then(|it| media::by_name(it.path)).unwrap_or_default();
+    html! {
+        span .picture {
+            @if let Some((href, _)) = sheet.thumbnail() {
+                img loading=[is_lazy.then_some("lazy")] src={ (folder) (href) } alt="";
+            } @else if mime.starts_with("video/") { "Film " }
+            @else if mime.starts_with("audio/") { "Recording " }
+            @else { span aria-hidden="true" { "No thumbnail" } }
+        }
+    }
+}
