@@ -11,6 +11,25 @@ use crate::shell::{Shell, free_port};
 
 const HITS: &str = "document.querySelectorAll('.hits li').length";
 
+/// A browser that shows `manifest` in Mirador, and the other site that this comes from.
+pub fn mirador(shell: &Shell, manifest: &str) -> Result<(Browser, impl Sized + use<>)> {
+    shell.script("npm pack --silent mirador@4.0.0; tar xf mirador-*.tgz")?;
+    let start = format!("Mirador.viewer({{ id: 'm', windows: [{{ manifestId: '{manifest}' }}] }})");
+    let page = format!(
+        "<meta charset=utf-8><div id=m></div><script src=dist/mirador.min.js></script><script>{start}</script>"
+    );
+    shell.write("package/index.html", page);
+    let port = free_port();
+    let site = shell.start(
+        shell.bash(&format!("python3 -um http.server -d package -b 127.0.0.1 {port}")),
+        "site.log",
+    );
+    site.says("Serving")?;
+    let desk = Browser::new(1200, 900)?;
+    desk.open(&format!("http://127.0.0.1:{port}/"))?;
+    Ok((desk, site))
+}
+
 #[test]
 fn a_reader_finds_a_name_keeps_the_zoom_and_takes_the_volume_home() -> Result<()> {
     let network = Network::start(BINARY, "--nodes 6 --elders 4")?;
@@ -58,21 +77,8 @@ fn a_reader_finds_a_name_keeps_the_zoom_and_takes_the_volume_home() -> Result<()
         "curl -sfJO {zip}; python3 -m zipfile -e 'Harbour Lane.zip' home; diff -r home {volume:?}"
     ))?;
 
-    shell.script("npm pack --silent mirador@4.0.0; tar xf mirador-*.tgz")?;
     let manifest = format!("{url}/c/sample/Census%20of%201911/Harbour%20Lane/?iiif");
-    let start = format!("Mirador.viewer({{ id: 'm', windows: [{{ manifestId: '{manifest}' }}] }})");
-    let page = format!(
-        "<meta charset=utf-8><div id=m></div><script src=dist/mirador.min.js></script><script>{start}</script>"
-    );
-    shell.write("package/index.html", page);
-    let port = free_port();
-    let site = shell.start(
-        shell.bash(&format!("python3 -um http.server -d package -b 127.0.0.1 {port}")),
-        "site.log",
-    );
-    site.says("Serving")?;
-    let desk = Browser::new(1200, 900)?;
-    desk.open(&format!("http://127.0.0.1:{port}/"))?;
+    let (desk, _site) = mirador(&shell, &manifest)?;
     desk.shows("1 of 12")?;
     // Scripts may not read a canvas with another site's image on it.
     wait_until("the sheet's yellowed paper", || {

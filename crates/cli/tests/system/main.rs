@@ -33,6 +33,7 @@ mod unplugged;
 mod upgrade;
 mod usb_disk;
 mod village;
+mod volumes;
 mod volunteers;
 mod zones;
 

@@ -11,6 +11,7 @@ pub(crate) mod row;
 pub(crate) mod stage;
 pub(crate) mod table;
 pub(crate) mod tally;
+mod titles;
 
 use std::path::Path;
 
@@ -26,7 +27,7 @@ use self::tally::Tally;
 #[derive(Clone, Debug, clap::Args)]
 pub struct Reads {
     /// Each as KIND[,OPTION[=VALUE]]..., such as faults,rate=48,seconds=220,skew=0.9. The kinds are calm, ranges,
-    /// faults, storm, publish, new, restarted, idle, first, capacity, people, mirror, small, crawler, crowd and blackout.
+    /// faults, storm, publish, new, restarted, idle, first, capacity, people, mirror, titles, small, crawler, crowd and blackout.
     /// The options are rate, seconds, skew, warm, cores, hour, times and routers; way and pace for publish; pause for idle and first;
     /// gateways for first; offer, crawl, addresses, small and die for people; and dark, over and after for blackout
     #[arg(default_values = ALL)]

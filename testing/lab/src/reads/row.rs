@@ -12,7 +12,7 @@ use super::people::Crawl;
 use super::publish::Publishing;
 use super::stage::{RECORD_BYTES, Stage};
 use super::tally::{Tally, finish};
-use super::{blackout, first, mirror};
+use super::{blackout, first, mirror, titles};
 use crate::faults::timeline::Phase;
 use crate::gateway::GatewayProcess;
 use crate::{Gateway, Load, Record, Victims, Workload};
@@ -58,6 +58,7 @@ pub enum Kind {
     Capacity,
     People,
     Mirror,
+    Titles,
     Small,
     Crawler,
     Crowd,
@@ -135,6 +136,10 @@ impl Row {
         for seed in 1..=self.times.into() {
             if self.kind == Kind::First {
                 first::play(stage, self.gateways, Duration::from_secs(self.pause), tally)?;
+                continue;
+            }
+            if self.kind == Kind::Titles {
+                titles::play(stage, self.cores, tally)?;
                 continue;
             }
             let is_cached = [Kind::Small, Kind::Crawler, Kind::Crowd].contains(&self.kind);
