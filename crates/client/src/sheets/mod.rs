@@ -21,7 +21,7 @@ use crate::{Error, FileLink, FolderLink, Link, Reader, spelling};
 
 /// The folders that are looked into at once. Some exports have one for each sheet.
 const FOLDERS_AT_ONCE: usize = 64;
-/// The names that are looked up at once in one folder. Its pages have about 400 each.
+/// The parts of one folder that are looked into at once.
 const PAGES_AT_ONCE: usize = 8;
 /// What a kept volume takes for a sheet, and for a file beside its path and addresses.
 const ITEM_BYTES: usize = 192;
@@ -230,7 +230,8 @@ impl Reader {
         Ok(Ok(Arc::new(Volume { sheets, files })))
     }
 
-    /// The links of the `names` in `folder`, each with the path that comes with its name.
+    /// The links of the `names` in `folder`, each with the path that comes with its name. Those on a page that is
+    /// taken down are left out.
     async fn find_all<'a>(
         &self,
         top: FolderLink,
@@ -247,7 +248,10 @@ impl Reader {
             for (name, path) in names {
                 // Pages from a cache never make us wait, and others need this thread too.
                 tokio::task::consume_budget().await;
-                found.push((*path, self.find(folder, name).await?.map(|entry| entry.link)));
+                match self.find(folder, name).await {
+                    Err(Error::TakenDown(_)) => {}
+                    entry => found.push((*path, entry?.map(|it| it.link))),
+                }
             }
             Ok::<_, Error>(found)
         };

@@ -81,7 +81,7 @@ const QUICK_BYTES: u64 = 8 << 20;
 const OPENING_RANGES: [&str; 2] = ["bytes=0-", "bytes=0-1"];
 /// Decoding a page of a folder costs several times as much as sending a small file.
 pub(crate) const DECODED_PAGES: usize = 256;
-/// The largest volume fits, and so do about a hundred of 300 sheets.
+/// A volume of 20,000 sheets in five forms fits, and so do about a hundred of 300 sheets.
 const KEPT_VOLUMES_BYTES: u64 = 48 << 20;
 /// The query of a thumbnail's URL. The browser knows which it will need next, so nothing is read ahead.
 const THUMBNAIL: &str = "thumbnail";

@@ -35,7 +35,7 @@ use tracing::warn;
 use self::follow::{Feed, Follower};
 use self::home::Home;
 use self::index::{Index, View};
-pub(crate) use self::text::Format;
+pub(crate) use self::text::{Format, HYPHENS};
 pub(crate) use self::unsearched::{LeftOut, Unsearched};
 pub(crate) use self::words::Phrases;
 use crate::admission::Gate;

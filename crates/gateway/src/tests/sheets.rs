@@ -115,6 +115,20 @@ async fn each_form_of_a_sheet_opens_its_scan_and_transcript_and_leads_to_the_nex
 }
 
 #[tokio::test]
+async fn a_word_that_a_line_breaks_is_marked_whole() {
+    let files = with(
+        volume(1),
+        "PR-1/alto/a1.xml",
+        "<a>Zoë Fea¬<lb/>thé-<lb/>r and feather, well-<lb/>to-do</a>",
+    );
+    let (site, top) = archive(&files).await;
+    let page = page(&site, &format!("{top}PR-1/jpg/8999.png?view&q=feather+fea+well")).await;
+    let marked =
+        "Zoë <mark>Fea¬\nthé-\nr</mark> and <mark>feather</mark>, <mark>well</mark>-\nto-do";
+    assert_in_order(&page, &[marked]);
+}
+
+#[tokio::test]
 async fn a_sheet_plays_its_film_or_says_that_browsers_cannot() {
     let table = format!("{HEADER}1,play/1.mp4,,1.mxf\n2,,,2.mxf\n3,,,all.tif\n4,,,all.tif");
     let files = ["play/1.mp4", "1.mxf", "2.mxf", "all.tif"].map(|it| (it.to_owned(), vec![0; 9]));

@@ -27,7 +27,7 @@ pub fn play(stage: &Stage, cores: Option<u16>, tally: &mut Tally) -> Result<()> 
         fill(folder.path(), fastrand::u64(..))?;
         let saved = output(stage.publisher("put --json")?.arg(folder.path()))?;
         let saved: Value = serde_json::from_str(&saved)?;
-        Ok(format!("/a/{}/", saved["link"].as_str().context("`put` gives no link")?))
+        anyhow::Ok(format!("/a/{}/", saved["link"].as_str().context("`put` gives no link")?))
     };
     let saved = stage.during(|| {
         let links = (0..VIEWS).map(|_| Ok((save(shelf)?, save(volume)?, save(volume)?)));

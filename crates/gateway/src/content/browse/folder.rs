@@ -5,7 +5,7 @@ use std::borrow::Borrow;
 use std::collections::{BTreeMap, HashSet};
 
 use maud::{Markup, html};
-use sectionstore_client::sheets::About;
+use sectionstore_client::sheets::{About, TABLE};
 use sectionstore_client::{FolderEntry, FolderLink, Link, Reference, escape};
 
 use super::sheets::Sheets;
@@ -65,11 +65,15 @@ impl KeptEntries {
     }
 }
 
-pub(super) fn is_introduction(entry: &FolderEntry) -> bool {
+pub(super) fn describes_its_folder(entry: &FolderEntry) -> bool {
+    is_introduction(entry) || entry.name == TABLE
+}
+
+fn is_introduction(entry: &FolderEntry) -> bool {
     INTRODUCTIONS.iter().any(|name| entry.name.eq_ignore_ascii_case(name))
 }
 
-/// The entries around `from` whose names have all `words`, and the folder's introductions.
+/// The entries around `from` whose names have all `words`, and the folder's introductions and table.
 async fn select(
     visit: &PageRequest<'_>,
     folder: FolderLink,
@@ -81,18 +85,18 @@ async fn select(
         words.iter().all(|word| name.contains(word))
     };
     let Some(sorted) = visit.sorted(visit.admitted, folder).await? else {
-        let (mut window, mut introductions) = (KeptEntries::default(), Vec::new());
+        let (mut window, mut descriptions) = (KeptEntries::default(), Vec::new());
         let each = |entry: FolderEntry| {
-            introductions.extend(is_introduction(&entry).then(|| entry.clone()));
+            descriptions.extend(describes_its_folder(&entry).then(|| entry.clone()));
             if is_match(&entry) {
                 window.offer(entry, from);
             }
         };
         visit.scan(&visit.admitted.reader, folder).await?.for_each(each).await?;
-        return Ok((window, introductions));
+        return Ok((window, descriptions));
     };
     if words.is_empty() {
-        return Ok((KeptEntries::of_sorted(&sorted.entries, from), sorted.introductions.clone()));
+        return Ok((KeptEntries::of_sorted(&sorted.entries, from), sorted.descriptions.clone()));
     }
     let bytes = sorted.entries.len() * size_of::<&FolderEntry>();
     let (_lease, mut matches) =
@@ -101,7 +105,7 @@ async fn select(
         matches.extend(entries.iter().filter(|entry| is_match(entry)));
         tokio::task::yield_now().await;
     }
-    Ok((KeptEntries::of_sorted(&matches, from), sorted.introductions.clone()))
+    Ok((KeptEntries::of_sorted(&matches, from), sorted.descriptions.clone()))
 }
 
 /// A listing, or a volume's thumbnails.
@@ -119,7 +123,7 @@ pub(super) async fn page(visit: &PageRequest<'_>, folder: FolderLink) -> Result<
     // No name is longer, and each word costs a search of every name.
     let filter = fold(&String::from_iter(asked.q.chars().take(255)));
     let words = Vec::from_iter(filter.split_whitespace());
-    let (window, introductions) = select(visit, folder, from.as_ref(), &words).await?;
+    let (window, descriptions) = select(visit, folder, from.as_ref(), &words).await?;
     // A reader may take the filter for the search.
     if window.total == 0
         && let Some(page) = Box::pin(hits::any(visit, folder, &asked.q)).await
@@ -127,10 +131,11 @@ pub(super) async fn page(visit: &PageRequest<'_>, folder: FolderLink) -> Result<
         return Ok(page);
     }
     let wants_files = asked.files.is_some() || from.is_some() || !words.is_empty();
+    let with_table = descriptions.iter().any(|it| it.name == TABLE).then_some(folder);
     let (contents, about, introduction) = tokio::join!(
-        Box::pin(contents(visit, folder, &window, wants_files)),
+        Box::pin(contents(visit, with_table, &window, wants_files)),
         visit.about(visit.admitted),
-        optional(introduction(visit, &introductions)),
+        optional(introduction(visit, &descriptions)),
     );
     let Contents { markup, is_opening, has_images } = contents?;
 
@@ -159,14 +164,15 @@ pub(super) async fn page(visit: &PageRequest<'_>, folder: FolderLink) -> Result<
     Ok(visit.framed(Heading { subject, depth, above: None, to_here: "" }, main).await)
 }
 
-/// The text of the first of a folder's `introductions` that is served, without the lines that state its title.
+/// The text of the first introduction among `descriptions` that is served, without the lines that state its title.
 async fn introduction(
     visit: &PageRequest<'_>,
-    introductions: &[FolderEntry],
+    descriptions: &[FolderEntry],
 ) -> Result<Option<String>, Problem> {
     let mut served = Vec::new();
-    for entry in introductions {
-        served.extend(visit.admitted.serves(entry).await?.then_some(entry));
+    for entry in descriptions {
+        let is_shown = is_introduction(entry) && visit.admitted.serves(entry).await?;
+        served.extend(is_shown.then_some(entry));
     }
     let Some(FolderEntry { name, link: Link::File(file) }) =
         served.into_iter().min_by_key(|it| &it.name).filter(|it| it.link.bytes() <= TEXT_BYTES)
@@ -179,13 +185,17 @@ async fn introduction(
 
 async fn contents(
     visit: &PageRequest<'_>,
-    folder: FolderLink,
+    with_table: Option<FolderLink>,
     window: &KeptEntries,
     wants_files: bool,
 ) -> Result<Contents, Problem> {
     let here = visit.folder_url(usize::MAX);
     let unread = html! { p .note { "This volume's sheets cannot be read just now, so it is shown as files." } };
-    let (note, is_volume) = match optional(visit.volume(folder)).await {
+    let stated = match with_table {
+        Some(folder) => optional(visit.volume(folder)).await,
+        None => Some(None),
+    };
+    let (note, is_volume) = match stated {
         Some(Some(Ok(volume))) if !wants_files => {
             let sheets = Sheets { inside: visit.inside(), volume };
             match optional(volume::thumbnails(visit, &sheets)).await {

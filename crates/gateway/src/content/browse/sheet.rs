@@ -2,6 +2,9 @@
 //!
 //! It is the page of each of the sheet's forms. A file that holds several sheets has it only with `&sheet=NUMBER`.
 
+use std::cmp::Reverse;
+use std::ops::Range;
+
 use futures_util::TryStreamExt;
 use maud::{Markup, html};
 use sectionstore_client::forms::split;
@@ -15,7 +18,7 @@ use crate::content::media;
 use crate::html::{number, size};
 use crate::place::Location;
 use crate::problem::Problem;
-use crate::search::{Format, Phrases};
+use crate::search::{Format, HYPHENS, Phrases};
 
 /// So much of a text's file is read. ALTO for a newspaper's page has about 2 MiB.
 const TRANSCRIPT_BYTES: u64 = 8 << 20;
@@ -135,10 +138,31 @@ async fn transcript(visit: &PageRequest<'_>, sheets: &Sheets, sheet: &Sheet<'_>)
     Some(html! { section .transcript { h2 #transcript-heading { "Transcript" } (text) } })
 }
 
+/// Where `text` has the words, in order. A search also finds one that a hyphen breaks at the end of a line.
+fn places(phrases: &Phrases, text: &str) -> Vec<Range<usize>> {
+    // For each break, where it is in the joined text, and how much has been left out up to there.
+    let (mut joined, mut breaks, mut left_out) = (String::new(), Vec::new(), 0);
+    for line in text.split_inclusive('\n') {
+        let start = line.strip_suffix('\n').and_then(|it| it.strip_suffix(HYPHENS)).unwrap_or(line);
+        joined += start;
+        left_out += line.len() - start.len();
+        breaks.extend((start != line).then_some((joined.len(), left_out)));
+    }
+    let in_text = |at: usize| {
+        at + breaks[..breaks.partition_point(|it| it.0 <= at)].last().map_or(0, |it| it.1)
+    };
+    let whole =
+        phrases.places_in(&joined).into_iter().map(|it| in_text(it.start)..in_text(it.end - 1) + 1);
+    let mut places = Vec::from_iter(whole.chain(phrases.places_in(text)));
+    places.sort_by_key(|it| (it.start, Reverse(it.end)));
+    places.dedup_by(|later, earlier| later.start < earlier.end);
+    places
+}
+
 fn marked(mut text: String, is_whole: bool, words: &str) -> Markup {
     let is_whole = is_whole && text.len() <= SHOWN_BYTES;
     text.truncate(text.floor_char_boundary(SHOWN_BYTES));
-    let marks = Phrases::parse(words).map(|it| it.places_in(&text)).unwrap_or_default();
+    let marks = Phrases::parse(words).map(|it| places(&it, &text)).unwrap_or_default();
     let mut end = 0;
     html! {
         @if text.is_empty() {

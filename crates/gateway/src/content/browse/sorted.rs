@@ -11,7 +11,7 @@ use sectionstore_client::{Error, FolderEntry, FolderLink};
 use sectionstore_protocol::Address;
 
 use super::PageRequest;
-use super::folder::is_introduction;
+use super::folder::describes_its_folder;
 use crate::deny::Admitted;
 use crate::natural::SortKey;
 use crate::problem::Problem;
@@ -31,7 +31,7 @@ pub(crate) struct SortedFolders(Cache<FolderLink, Kept, ByBytes>);
 #[derive(Default)]
 pub(super) struct SortedFolder {
     pub entries: Vec<FolderEntry>,
-    pub introductions: Vec<FolderEntry>,
+    pub descriptions: Vec<FolderEntry>,
     manifests: Vec<Address>,
     bytes: u64,
 }
@@ -115,7 +115,9 @@ impl PageRequest<'_> {
                 return Ok(None);
             }
             loans.push(shared.budget.lend(SORTING_FACTOR * bytes, true).ok_or(Problem::Busy)?);
-            sorted.introductions.extend(entries.iter().filter(|it| is_introduction(it)).cloned());
+            sorted
+                .descriptions
+                .extend(entries.iter().filter(|it| describes_its_folder(it)).cloned());
             sorted.entries.extend(entries);
         }
         sorted.manifests.clone_from(&manifests.lock().expect("nothing panics under this lock"));

@@ -37,14 +37,17 @@ pub(super) async fn thumbnails(
                 @if total > ROWS { (number(start + 1)) " to " (number(end)) " of " }
                 (number(total)) @if total == 1 { " sheet" } @else { " sheets" }
             }
-            a href={ (here) "?files" } { "Show the files" }
-        }
-        @if total > ROWS {
-            nav .parts aria-label="Parts of this volume" { @for at in (0..total).step_by(ROWS) {
-                a href=(to(at)) aria-current=[(at == start).then_some("page")] {
-                    (number(at + 1)) "–" (number(total.min(at + ROWS)))
+            @if total > ROWS {
+                form .parts action=(here) {
+                    select name="sheet" aria-label="Sheets to show" { @for at in (0..total).step_by(ROWS) {
+                        option value=(at + 1) selected[at == start] {
+                            (number(at + 1)) " to " (number(total.min(at + ROWS)))
+                        }
+                    } }
+                    button { "Show" }
                 }
-            } }
+            }
+            a href={ (here) "?files" } { "Show the files" }
         }
         ol .sheets aria-label="Sheets" start=(start + 1) { @for (at, sheet) in shown.iter().enumerate() {
             li id={ "sheet-" (start + at + 1) } {

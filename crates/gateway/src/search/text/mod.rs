@@ -19,7 +19,7 @@ use crate::content::media;
 const MARKUP: [&str; 7] = ["alto", "ead", "hocr", "mets", "mods", "tei", "xmp"];
 const JSON: [&str; 3] = ["ipynb", "jsonl", "ndjson"];
 /// What printers, and programs that read their pages, end the first part of a broken word with.
-const HYPHENS: [char; 5] = ['-', '\u{2010}', '\u{ad}', '¬', '⸗'];
+pub(crate) const HYPHENS: [char; 5] = ['-', '\u{2010}', '\u{ad}', '¬', '⸗'];
 /// They only say how the letters beside them are drawn or broken.
 const JOINERS: [char; 3] = ['\u{200c}', '\u{200d}', '\u{2060}'];
 
