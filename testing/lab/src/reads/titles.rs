@@ -17,8 +17,8 @@ use crate::wait::await_spares;
 /// As many as one page lists.
 const VOLUMES: usize = 200;
 const SHEETS: usize = 2000;
-/// Each is a link of its own, or the gateway would read the others' folders ahead.
-const VIEWS: usize = 10;
+/// Each is at a new gateway.
+const VIEWS: usize = 5;
 const CACHE_MIB: u32 = 512;
 
 pub fn play(stage: &Stage, cores: Option<u16>, tally: &mut Tally) -> Result<()> {
@@ -29,33 +29,35 @@ pub fn play(stage: &Stage, cores: Option<u16>, tally: &mut Tally) -> Result<()> 
         let saved: Value = serde_json::from_str(&saved)?;
         anyhow::Ok(format!("/a/{}/", saved["link"].as_str().context("`put` gives no link")?))
     };
-    let saved = stage.during(|| {
-        let links = (0..VIEWS).map(|_| Ok((save(shelf)?, save(volume)?, save(volume)?)));
-        let links = links.collect::<Result<Vec<_>>>()?;
+    let (links, _) = stage.during(|| {
+        let links = [save(shelf)?, save(volume)?, save(volume)?];
         await_spares(|line| output(&mut stage.command(line)?)).map(|()| links)
-    });
-    let (links, gateway) = (saved?.0, stage.gateway(&stage.new_map()?, CACHE_MIB, cores)?.0);
-    let ((), carried) = stage.during(|| {
-        let failures = gateway.http.check(&stage.small);
-        ensure!(failures.is_empty(), "cannot warm the gateway up: {}", failures[0]);
-        for (shelf, volume, other) in links {
-            let view = |url: String, wanted| view(&gateway.http, url, wanted);
-            tally.traces.push(view(shelf.clone() + "?view", ("Register ", VOLUMES))?);
-            let others = [
-                ("cached titles", shelf + "?view", ("Register ", VOLUMES)),
-                ("volume", volume.clone() + "?view", ("?thumbnail", VOLUMES)),
-                ("cached volume", volume + "?view", ("?thumbnail", VOLUMES)),
-                ("first sheet", other.clone() + "jpg/1.jpg?view", ("Baptised", 1)),
-                ("cached sheet", other + "jpg/1.jpg?view", ("Baptised", 1)),
-            ];
-            for (part, url, wanted) in others {
+    })?;
+    eprintln!("the volumes are saved");
+    let [shelf, volume, other] = links;
+    let (shelf, volume, sheet) = (shelf + "?view", volume + "?view", other + "jpg/1.jpg?view");
+    for _ in 0..VIEWS {
+        let (gateway, _) = stage.gateway(&stage.new_map()?, CACHE_MIB, cores)?;
+        let ((), carried) = stage.during(|| {
+            let failures = gateway.http.check(&stage.small);
+            ensure!(failures.is_empty(), "cannot warm the gateway up: {}", failures[0]);
+            let view = |url: &String, wanted| view(&gateway.http, url.clone(), wanted);
+            tally.traces.push(view(&shelf, ("Register ", VOLUMES))?);
+            for (part, url, wanted) in [
+                ("cached titles", &shelf, ("Register ", VOLUMES)),
+                ("volume", &volume, ("?thumbnail", VOLUMES)),
+                ("cached volume", &volume, ("?thumbnail", VOLUMES)),
+                ("first sheet", &sheet, ("Baptised", 1)),
+                ("cached sheet", &sheet, ("Baptised", 1)),
+            ] {
                 tally.part(part).traces.push(view(url, wanted)?);
             }
-        }
-        Ok(())
-    })?;
-    tally.carried.add(carried);
-    gateway.stop()
+            Ok(())
+        })?;
+        tally.carried.add(carried);
+        gateway.stop()?;
+    }
+    Ok(())
 }
 
 fn shelf(dir: &Path, seed: u64) -> Result<()> {
