@@ -193,6 +193,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [updates.md](updates.md) | Nodes update themselves in turn, to releases that the root signs. |
 | [audit-rounds.md](audit-rounds.md) | An audit that resumes. |
 | [forms.md](forms.md) | Which files are one record in several forms, for hits, citations and withdrawals. |
+| [volume-pages.md](volume-pages.md) | Thumbnails, sheets and titles from a volume's table, and what a takedown hides of them. |
 | [search.md](search.md) | An index that only proposes hits; ZIPs; IIIF. |
 
 ## The bugs of the last round

@@ -66,7 +66,8 @@ fn a_reader_leafs_through_a_volume_and_reads_a_transcript() -> Result<()> {
         browser.follow(TITLE)?;
         is_at(&browser, TITLE)?;
         browser.until(&format!("{LOADED} > 6"))?;
-        assert_eq!(browser.eval("document.images[199].naturalWidth")?, 0);
+        // How far ahead a browser fetches depends on its connection.
+        assert_eq!(browser.eval("document.images[199].loading")?, "lazy");
         browser.eval("[...document.images].forEach(image => image.loading = 'eager')")?;
         judge("volume")?;
         browser.follow("200r")?;
