@@ -42,6 +42,9 @@ A volume has four forms for each sheet, in four folders. `lab reads titles` meas
 
 The listing needs three round trips: its own page, each volume's, and each `About.txt`. That is 180 ms here. The largest volume is bound by looking up 80,000 names, one by one.
 
+Of 200 thumbnails, Chromium fetched 36 at once on a phone and 60 on a desktop, when told that it has a fast connection. Where it takes itself to be offline, as in a test's namespace, it fetched 165 and 200.
+A first browser test took that for a fault.
+
 ## What is left
 
 - An export with a folder for each sheet costs a read for each when it is first opened, 64 at a time.

@@ -135,7 +135,7 @@ async fn a_sheet_plays_its_film_or_says_that_browsers_cannot() {
     let (site, top) = archive(&with(files.into(), "sheets.csv", table)).await;
     assert_in_order(&page(&site, &format!("{top}1.mxf?view")).await, &["<video", "play/1.mp4"]);
     let second = page(&site, &format!("{top}2.mxf?view")).await;
-    assert_in_order(&second, &["all.tif?view&amp;sheet=3", "Browsers cannot show"]);
+    assert_in_order(&second, &["all.tif?view&amp;sheet=3", "Browsers cannot play"]);
     let third = page(&site, &format!("{top}all.tif?view&sheet=3.")).await;
     assert_in_order(&third, &["Sheet 3", "sheet=4", "no image of its own"]);
 }
@@ -261,14 +261,14 @@ async fn a_listing_reads_200_titles_in_two_round_trips_and_shows_names_for_those
 
 #[tokio::test(start_paused = true)]
 async fn nothing_is_read_ahead_after_a_thumbnail() {
-    let (site, top) = archive(&volume(3)).await;
-    let reads_after = async |url: &str| {
-        body(site.get(&format!("{top}PR-1/{url}"), &[]).await).await;
+    let reads = async |query: &str| {
+        let (site, top) = archive(&volume(3)).await;
         site.memory.state().reads = 0;
+        body(site.get(&format!("{top}PR-1/small/t1.png{query}"), &[]).await).await;
         tokio::time::sleep(Duration::from_secs(1)).await;
         site.memory.state().reads
     };
-    // The first read of a path also has the folders around it read.
-    reads_after("About.txt").await;
-    assert_eq!(reads_after("small/t1.png?thumbnail").await, 0);
+    // The pages of three folders, and the file.
+    assert_eq!(reads("?thumbnail").await, 4);
+    assert!(reads("").await > 4);
 }

@@ -254,6 +254,8 @@ fn other(mime: &str, url: &str, name: &str) -> Markup {
             // Phones show no PDF within a page, and do not fetch a lazy frame that is hidden.
             iframe .wide loading="lazy" src=(url) title=(name) {}
             p { a href=(url) { "Open the document alone" } @if mime == "text/html" { ", to follow its links to other sites." } }
+        } @else if mime == "application/mxf" {
+            p .note { "Browsers cannot play this kind of file. You can download it." }
         } @else {
             p .note { "Browsers cannot show this kind of file. You can download it." }
         }
