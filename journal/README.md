@@ -143,6 +143,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [cached-reads.md](cached-reads.md) | Cached small files are answered from kept headers. |
 | [page.md](page.md) | The network's page. |
 | [pages.md](pages.md) | Pages for readers: natural order without an index, and whole listings for mirrors. |
+| [volume-pages.md](volume-pages.md) | Thumbnails, sheets and titles from a volume's table, and what a takedown hides of them. |
 | [years-review.md](years-review.md) | An attack on notices, names and purges by someone who did not write them. |
 | [withdrawal.md](withdrawal.md) | Withdrawing a record from readers, and purging it. |
 | [takedowns.md](takedowns.md) | What a line of the deny list covers and spares, and finding that in bounded memory. |
@@ -193,7 +194,6 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [updates.md](updates.md) | Nodes update themselves in turn, to releases that the root signs. |
 | [audit-rounds.md](audit-rounds.md) | An audit that resumes. |
 | [forms.md](forms.md) | Which files are one record in several forms, for hits, citations and withdrawals. |
-| [volume-pages.md](volume-pages.md) | Thumbnails, sheets and titles from a volume's table, and what a takedown hides of them. |
 | [search.md](search.md) | An index that only proposes hits; ZIPs; IIIF. |
 
 ## The bugs of the last round

@@ -30,7 +30,7 @@ A wrong guess: that looking for a table would cost a plain folder nothing. A tes
 ## Times
 
 16 nodes behind emulated home links (20 Mbit/s up, 60 ms, 0.5% loss), on four cores of a very busy machine, in a build without full optimisation. Each figure is the range of five new gateways.
-A volume has four forms for each sheet, in four folders. `lab reads titles` measures the same on a larger network.
+A volume has four forms for each sheet, in four folders.
 
 | page | uncached | the gateway's processor time for that | again |
 |---|---|---|---|
@@ -41,6 +41,9 @@ A volume has four forms for each sheet, in four folders. `lab reads titles` meas
 | a volume of 20,000 | 1.0 to 1.4 s | 552 to 809 ms | 4 to 12 ms |
 
 The listing needs three round trips: its own page, each volume's, and each `About.txt`. That is 180 ms here. The largest volume is bound by looking up 80,000 names, one by one.
+
+`lab reads titles --nodes 12` was slower on the same machine. It runs the nodes and the gateway at a low priority, and the load was about 130 on 32 cores.
+Of five listings the median took 671 ms, and the slowest **missed** the aim with 1,068 ms. The volume of 2,000 took 918 and 1,184 ms, and its first sheet 1,111 and 1,782 ms. It has not run with 600 nodes, or on a quiet machine.
 
 Of 200 thumbnails, Chromium fetched 36 at once on a phone and 60 on a desktop, when told that it has a fast connection. Where it takes itself to be offline, as in a test's namespace, it fetched 165 and 200.
 A first browser test took that for a fault.
