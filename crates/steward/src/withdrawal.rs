@@ -31,6 +31,9 @@ pub struct Withdrawal {
     /// their withdrawals name no other version.
     #[serde(default = "in_doubt")]
     pub is_of_one_version: bool,
+    /// The withdrawals that have brought it along, as another form of their sheets. None if a person has named it.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub form_of: BTreeSet<u64>,
     /// Where releases up to 0.4.0 have kept the links that are spared.
     #[serde(default, skip_serializing)]
     pub spare: Vec<Link>,
@@ -79,7 +82,7 @@ impl Withdrawal {
     pub fn describe(&self, spared: impl Serialize) -> serde_json::Value {
         let hex = |all: &BTreeSet<Address>| Vec::from_iter(all.iter().map(Address::to_string));
         serde_json::json!({
-            "number": self.number, "what": self.what, "spared": spared,
+            "number": self.number, "what": self.what, "spared": spared, "form_of": self.form_of,
             "withdrawn": hex(&self.withdrawn), "purged": hex(&self.purged),
         })
     }

@@ -101,7 +101,7 @@ impl Import {
                  unless it is asked for by its link alone.",
             );
         }
-        report(&findings, console)
+        report(&findings, &[], console)
     }
 }
 

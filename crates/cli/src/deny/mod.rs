@@ -1,7 +1,9 @@
 //! The commands that write a gateway's deny list.
 
 mod import;
+mod sheets;
 
+use std::iter::repeat;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow, bail, ensure};
@@ -11,8 +13,10 @@ use sectionstore_gateway::{BadList, Denial, Denials, DenyList, Finding, Resolver
 use sectionstore_protocol::Hash;
 use serde_json::{Value, json};
 
+use self::sheets::Sheets;
 use crate::access::Access;
 use crate::console::{Console, count, program, quoted};
+use crate::other_forms::OnlyFile;
 use crate::steward::Steward;
 
 /// Of a list of paths or problems, in text. JSON has them all.
@@ -63,6 +67,8 @@ pub struct Add {
     /// Why, for `deny list` to show
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     note: String,
+    #[command(flatten)]
+    forms: OnlyFile,
     #[command(flatten)]
     search: Search,
 }
@@ -123,12 +129,18 @@ impl Add {
             findings.iter_mut().for_each(|it| it.denial.note.clone_from(&self.note));
             // The search of a large archive takes long, and the record itself must not wait for it.
             write(&mut findings)?;
+            let sheets = Sheets::bring(
+                (resolver.reader(), self.forms),
+                &mut findings,
+                client.network().params().chunk_bytes(),
+            )
+            .await;
             search.finish(client, &resolver, &mut findings, &list).await?;
             write(&mut findings)?;
-            Ok(findings)
+            Ok((findings, sheets))
         };
-        let findings = search.access()?.run(work).await?;
-        report(&findings, console)?;
+        let (findings, sheets) = search.access()?.run(work).await?;
+        report(&findings, &sheets, console)?;
         let problems = Vec::from_iter(findings.iter().flat_map(problems));
         ensure!(problems.is_empty(), "{}", some(&problems, "; "));
         Ok(())
@@ -237,17 +249,22 @@ fn problems(finding: &Finding) -> Option<String> {
     (!problems.is_empty()).then(|| format!("{record} {outcome}: {}", some(problems, ", and ")))
 }
 
-fn report(findings: &[Finding], console: Console) -> Result<()> {
-    let (mut rows, mut lines) = (Vec::new(), Vec::new());
+fn report(findings: &[Finding], sheets: &[Sheets], console: Console) -> Result<()> {
+    let (mut rows, mut lines, none) = (Vec::new(), Vec::new(), Sheets::default());
     let paths =
         |all: &[String]| some(&Vec::from_iter(all.iter().map(|it| format!("{it:?}"))), ", ");
-    for Finding { denial, spared, places, problems, .. } in findings {
+    for (Finding { denial, spared, places, problems, .. }, sheets) in
+        findings.iter().zip(sheets.iter().chain(repeat(&none)))
+    {
         if denial.number == 0 {
             continue;
         }
         lines.push(describe(denial));
-        if places.len() > 1 {
-            lines.push(format!("  It is denied wherever it lies: {}.", paths(places)));
+        lines.extend(sheets.text.iter().map(|line| format!("  {line}")));
+        lines.extend(sheets.warnings.iter().map(|it| format!("  Careful: {it}")));
+        let others = Vec::from_iter(places.iter().filter(|it| !sheets.has_shown(it)).cloned());
+        if others.len() > 1 {
+            lines.push(format!("  It is denied wherever it lies: {}.", paths(&others)));
         }
         if !spared.is_empty() {
             let files = count(spared.len(), "file");
@@ -255,7 +272,8 @@ fn report(findings: &[Finding], console: Console) -> Result<()> {
         }
         let mut row = row(denial);
         (row["spared"], row["places"]) = (json!(spared), json!(places));
-        row["problems"] = json!(problems);
+        (row["problems"], row["forms"]) = (json!(problems), json!(sheets.json));
+        row["warnings"] = json!(sheets.warnings);
         rows.push(row);
     }
     let text = if lines.is_empty() { "Nothing is added.".into() } else { lines.join("\n") };

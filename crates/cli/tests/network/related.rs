@@ -1,6 +1,7 @@
 //! What a withdrawal says of all that may be the same record, and what a redacted copy is told.
 
 use anyhow::{Context, Result};
+use sectionstore_lab::wait_until;
 use serde_json::json;
 
 use crate::shell::Shell;
@@ -105,4 +106,62 @@ fn a_redacted_copy_is_told_that_it_shares_chunks_and_is_saved_in_the_way_that_it
         assert!(said.contains("shares a chunk with") && said.contains("compress"), "{said}");
     }
     shell.script("gzip redacted.tif; sectionstore put redacted.tif.gz").map(drop)
+}
+
+#[test]
+fn a_withdrawal_or_denial_takes_all_stated_forms_of_a_sheet_and_a_purge_only_the_named_one()
+-> Result<()> {
+    let network = start("--nodes 5 --elders 4 --gateways 0");
+    let (shell, dir) = (Shell::of(&network), network.dir().join("steward"));
+    let steward = |what: &str| format!("steward {what} --dir {} --yes", dir.display());
+    shell.script(
+        "mkdir -p all/v; cd all/v; echo blank | tee 1.png > 2.png; echo Ada > x.txt; echo Bo > y.txt
+        printf '%s\\n' label,image,thumbnail,master,text 1r,1.jpg,1.png,all.tif,x.txt \\
+            1v,2.jpg,2.png,all.tif,y.txt > sheets.csv",
+    )?;
+    publish(&shell, "v/{1.jpg,2.jpg,all.tif}")?;
+    let options = "--listen 127.0.0.1:0 --cache-mib 0 --map-dir map --deny-list denied";
+    shell.write("denied", "");
+    let gateway = shell.spawn(&format!("gateway {options}"), "log");
+    let url = format!("{}/c/sample/town/v", gateway.says("http://")?);
+    let refuses = |files: &str| {
+        let script = format!(
+            "for it in $(ls all/v); do [ $(curl -s -o /dev/null -w '%{{http_code}}' {url}/$it) = 200 ] || echo $it; done | xargs"
+        );
+        wait_until(&format!("refusals of {files:?}"), || Ok(shell.script(&script)? == files))
+    };
+    refuses("")?;
+
+    let said = shell.run(&format!("deny add {url}/x.txt?view --deny-list denied"))?;
+    assert!(said.contains("all.tif\" (master) goes too. It also holds 1 other sheet"), "{said}");
+    refuses("1.jpg all.tif x.txt")?;
+    shell.run("deny remove 1 --deny-list denied")?;
+    shell.run(&format!("deny add {url}/x.txt --only-file --deny-list denied"))?;
+    refuses("x.txt")?;
+    shell.run("deny remove 2 --deny-list denied")?;
+
+    let said = shell.run(&steward(&format!("withdraw {url}/1.jpg?view&q=ada")))?;
+    for line in [
+        "is sheet 1 (\"1r\")",
+        "x.txt\" (text) goes too, as withdrawal 3",
+        "1.png\" (thumbnail) is LEFT",
+    ] {
+        assert!(said.contains(line), "{said}");
+    }
+    refuses("1.jpg all.tif x.txt")?;
+    shell.run(&steward("withdraw sample/town/v/y.txt"))?;
+    refuses("1.jpg 2.jpg all.tif x.txt y.txt")?;
+    let said = shell.run(&steward("withdraw --undo 1"))?;
+    assert!(said.contains("it is also a form of withdrawal 4"), "{said}");
+    refuses("2.jpg all.tif y.txt")?;
+
+    let said = shell.json(&steward("purge 4"))?;
+    assert!(
+        said["warnings"].to_string().contains("other forms of this stay on the nodes"),
+        "{said}"
+    );
+    shell.run(&steward("withdraw --undo 4"))?;
+    refuses("y.txt")?;
+    shell.run(&steward("withdraw sample/town/v/1.jpg --only-file"))?;
+    refuses("1.jpg y.txt")
 }

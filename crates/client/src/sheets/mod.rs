@@ -47,6 +47,11 @@ impl Volume {
         self.files.get(&*spelling::canonical(path)).map_or(&[], |file| &file.sheets)
     }
 
+    /// The content of each file, and the places of its sheets.
+    pub fn files(&self) -> impl Iterator<Item = (&FileLink, &[usize])> {
+        self.files.values().filter_map(|it| Some((it.link.as_ref()?, &*it.sheets)))
+    }
+
     /// The content of a form. None if a folder on the way to it is taken down. The form itself may be, too.
     pub fn link(&self, path: &str) -> Option<&FileLink> {
         self.files.get(&*spelling::canonical(path))?.link.as_ref()

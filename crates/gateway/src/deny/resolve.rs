@@ -47,6 +47,8 @@ pub struct Finding {
     pub is_in_doubt: bool,
     /// Chunks that an earlier release has denied for it. A link that names only such chunks is not spared either.
     pub never_spared: HashSet<Address>,
+    /// The versions, or the link, in which its path leads to a file, the earliest first.
+    pub has_file_in: Vec<(Root, Link)>,
     /// Whether a page within its targets is taken down, and may come back.
     has_hidden_page: bool,
     /// What its path leads to in the newest version.
@@ -92,6 +94,11 @@ impl Resolver {
         Self { are_purges_final, ..self }
     }
 
+    /// It fails at once for what this resolver cannot read.
+    pub fn reader(&self) -> &Reader {
+        &self.reader
+    }
+
     /// Whether `page` is taken down, and may come back.
     fn is_hidden(&self, page: &Address) -> bool {
         self.takedowns
@@ -109,6 +116,7 @@ impl Resolver {
             places: Vec::new(),
             is_in_doubt: false,
             never_spared: HashSet::new(),
+            has_file_in: Vec::new(),
             has_hidden_page: false,
             later_states: Vec::new(),
         };
@@ -153,12 +161,14 @@ impl Resolver {
         };
         let follow = |(start, link): (Root, Result<Link, Error>)| async move {
             match link {
-                Ok(link) => (start, reader.resolve_twins(&link, path).await),
-                Err(cause) => (start, vec![(String::new(), Err(cause))]),
+                Ok(link) => (start, Some(link.clone()), reader.resolve_twins(&link, path).await),
+                Err(cause) => (start, None, vec![(String::new(), Err(cause))]),
             }
         };
         let mut found = stream::iter(starts).map(follow).buffered(VERSIONS_AT_ONCE);
-        while let Some((start, twins)) = found.next().await {
+        while let Some((start, top, twins)) = found.next().await {
+            let has_file = twins.iter().any(|it| matches!(it.1, Ok(Link::File(_))));
+            finding.has_file_in.extend(top.filter(|_| has_file).map(|top| (start.clone(), top)));
             for (_, target) in twins {
                 match target {
                     Ok(link) => _ = finding.denial.targets.insert(link),

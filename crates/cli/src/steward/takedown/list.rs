@@ -19,9 +19,10 @@ pub async fn list(
     withdrawals: &Withdrawals,
     console: Console,
 ) -> Result<()> {
-    let row = |Withdrawal { number, what, withdrawn, purged, .. }: &Withdrawal| {
+    let row = |Withdrawal { number, what, withdrawn, purged, form_of, .. }: &Withdrawal| {
+        let form_of = String::from_iter(form_of.iter().map(|it| format!(", a form of {it}")));
         format!(
-            "{number:>4}  {what}: {} withdrawn, {} purged",
+            "{number:>4}  {what}: {} withdrawn, {} purged{form_of}",
             count(withdrawn.len(), "chunk"),
             purged.len()
         )

@@ -10,6 +10,7 @@ mod refusal;
 mod related;
 mod savers;
 mod search;
+mod sheets;
 mod spares;
 pub mod undelivered;
 mod unpurge;

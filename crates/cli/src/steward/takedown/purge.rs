@@ -241,7 +241,8 @@ impl Purge {
         let warnings = outcomes.filter_map(|((it, line), outcome)| {
             kept_by_versions(it, outcome, line.named.is_none() || line.outlasts_edits(&takedowns))
         });
-        let warnings = warnings.chain(shared).collect();
+        let warnings =
+            warnings.chain(shared).chain(withdrawals.forms_left_by(&self.numbers)).collect();
         Ok(Plan { chosen, lines, sparing, found, goes, warnings })
     }
 

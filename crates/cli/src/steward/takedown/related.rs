@@ -20,6 +20,7 @@ use sectionstore_protocol::notice::Takedowns;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
+use super::sheets::Sheets;
 use crate::console::{count, program, quoted};
 
 /// A withdrawal may be urgent. It looks for so long in the version that is named, and in the earlier or the later ones.
@@ -78,10 +79,11 @@ pub struct Related {
 }
 
 impl Related {
-    /// Looks around the `paths`, for all that readers still get once the chunks `after` are withdrawn.
+    /// Looks around the `paths`, for all that readers still get once the chunks `after` are withdrawn. The `sheets`
+    /// have shown some of that.
     pub async fn find(
         client: &Client,
-        paths: &[Reference],
+        (paths, sheets): (&[Reference], &Sheets),
         before: &Takedowns,
         after: &BTreeSet<Address>,
     ) -> Self {
@@ -89,7 +91,9 @@ impl Related {
         let check =
             move |chunk| refused.of(&chunk).map_or(Ok(()), |_| Err(Error::TakenDown(chunk)));
         let reader = client.reader().with_filter(check);
-        for paths in paths.chunk_by(|a, b| a.root == b.root) {
+        let forms = Vec::from_iter(sheets.taken());
+        let same_root = |a: &Reference, b: &Reference| a.root == b.root;
+        for paths in paths.chunk_by(same_root).chain(forms.chunk_by(same_root)) {
             if let Err(cause) = related.look_around(client, &reader, paths).await {
                 related.doubt(&paths[0].root, &cause);
             }
@@ -99,6 +103,11 @@ impl Related {
         related.found.retain(|it| {
             it.link.bytes() > 0 && !it.link.top().iter().any(is_down) && !paths.contains(&it.at)
         });
+        related.found.retain(|it| !sheets.shows(&it.at.path, &it.link));
+        // A table that gives it to another sheet may be wrong.
+        for other in related.found.iter_mut().filter(|it| sheets.is_stated(&it.at.path, &it.link)) {
+            other.relation = other.relation.max(Relation::Possible);
+        }
         related.found.sort_by_key(|it| it.relation);
         let mut seen = HashSet::new();
         related.found.retain(|it| seen.insert((it.at.path.clone(), it.link.clone())));

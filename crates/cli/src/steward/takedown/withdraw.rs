@@ -21,9 +21,11 @@ use serde_json::json;
 use super::list::list;
 use super::refusal::ensure_refused;
 use super::related::Related;
+use super::sheets::Sheets;
 use super::withdrawals::{LOST, Withdrawal, Withdrawals};
 use super::{candidates, spares};
 use crate::console::{self, Console, count, note, program};
+use crate::other_forms::OnlyFile;
 use crate::steward::announce::{Delivered, store_and_deliver};
 use crate::steward::folder::Steward;
 use crate::steward::session::SharedFlags;
@@ -43,6 +45,8 @@ pub struct Withdraw {
     /// Spare this record too, from now on and until it is withdrawn by this link
     #[arg(long, value_name = "LINK", conflicts_with = "list")]
     spare: Vec<Link>,
+    #[command(flatten)]
+    forms: OnlyFile,
     #[command(flatten)]
     take_down: TakeDown,
     /// Sign even if the network has a later notice than this folder. What that revokes or withdraws stays so
@@ -107,24 +111,21 @@ impl Withdraw {
         let kept = self.kept_manifests(client, &takedowns);
         let client = &kept.clone().map_or_else(|| client.clone(), |it| client.reading_from(it));
         let undone = self.action.undo.map(|number| withdrawals.index(number)).transpose()?;
-        let undone = undone.map(|index| withdrawals.all.remove(index));
+        let (undone, staying) =
+            undone.map(|it| withdrawals.remove_with_forms(it)).unwrap_or_default();
         let new = self.asked_for(client).await?;
-        let new = Vec::from_iter(new.into_iter().map(|new| withdrawals.add(new)));
+        let mut new = Vec::from_iter(new.into_iter().map(|new| withdrawals.add(new)));
+        let (named, room) = (new.len(), room_for_forms(client, &withdrawals, &new));
+        let sheets =
+            Sheets::bring((&client.reader(), self.forms), &mut withdrawals, &mut new, room).await;
+        of_others.extend(staying.into_iter().chain(sheets.warnings()));
         withdrawals.ask_for(&new);
         // A link that was spared long ago, and is lost since, must not stand in the way.
         let given_up = withdrawals.spare.iter().cloned().map(Root::Link).collect();
         withdrawals.keep_sparing(&self.spare);
-        // What is signed again stays as it is, and a chunk that no node gives is of no use to any record.
-        let seeks = !self.action.again && self.action.chunks.is_empty();
-        let nameless = seeks.then(|| Seeking {
-            adopters: adopt::possible_adopters(&steward),
-            disowned: withdrawals.all.iter().filter_map(|it| it.written_by).collect(),
-            patience: self.force.then_some(SIFTING),
-            ..Seeking::default()
-        });
         let sparing = Sparing {
             links: withdrawals.spare.clone(),
-            nameless,
+            nameless: self.seeking(&steward, &withdrawals),
             given_up,
             lost: withdrawals.lost(),
             ..Sparing::default()
@@ -143,7 +144,7 @@ impl Withdraw {
         withdrawals.take(&found);
         of_others.extend(hidden_pieces(&found, &new));
         let NetworkCover { cover, doubt, .. } = found;
-        if let Some(undone) = &undone {
+        for undone in &undone {
             let under =
                 BTreeSet::from_iter(client.chunks_under(&lines_of(client, undone).await?).await?);
             of_others.extend(withdrawals.release(undone, &under, &cover));
@@ -160,19 +161,24 @@ impl Withdraw {
 
         of_others.extend(self.spared_but_hidden(client, &withdrawals, &takedowns).await?);
 
+        // The forms are shown by their sheets. Only what is spared of one needs more words.
+        let told = new[..named]
+            .iter()
+            .chain(new[named..].iter().filter(|at| cover.lines[**at].spared > 0));
         let mut text =
-            Vec::from_iter(new.iter().map(|at| effect(&withdrawals.all[*at], &cover.lines[*at])));
-        text.extend(undone.iter().map(|it| effect_of_undo(it, (&recorded, &after), &takedowns)));
+            Vec::from_iter(told.map(|at| effect(&withdrawals.all[*at], &cover.lines[*at])));
+        text.extend(sheets.text());
+        text.extend(effect_of_undo(&undone, (&recorded, &after), &takedowns));
         text.push(format!("In all, {} will be withdrawn.", count(after.len(), "chunk")));
         let shown = new.iter().map(|at| withdrawals.all[*at].describe(cover.lines[*at].spared));
         let warnings = new.iter().flat_map(|at| warnings(&withdrawals.all[*at], &cover.lines[*at]));
         let warnings = Vec::from_iter(warnings.chain(doubts(&cover, doubt)).chain(of_others));
         text.extend(warnings.iter().map(|warning| format!("Careful: {warning}")));
-        let related = Related::find(client, &self.action.what, &takedowns, &after).await;
+        let related = Related::find(client, (&self.action.what, &sheets), &takedowns, &after).await;
         text.extend(related.text(&self.common.folder.dir));
         let json = json!({
             "withdrawals": Vec::from_iter(shown), "withdrawn_chunks": after.len(), "warnings": warnings,
-            "related": related.json(),
+            "related": related.json(), "forms": sheets.json(),
         });
         console.report(&json, text.join("\n"))?;
         console::confirm(self.common.yes, "readers will notice this at once").await?;
@@ -195,6 +201,18 @@ impl Withdraw {
             say_what_is_next();
         }
         Ok(())
+    }
+
+    /// How records without a name are sought, if they are.
+    fn seeking(&self, steward: &Steward, withdrawals: &Withdrawals) -> Option<Seeking> {
+        // What is signed again stays as it is, and a chunk that no node gives is of no use to any record.
+        let seeks = !self.action.again && self.action.chunks.is_empty();
+        seeks.then(|| Seeking {
+            adopters: adopt::possible_adopters(steward),
+            disowned: withdrawals.all.iter().filter_map(|it| it.written_by).collect(),
+            patience: self.force.then_some(SIFTING),
+            ..Seeking::default()
+        })
     }
 
     /// Only `--again` signs what has been undone in the network, whose notices are `theirs`. Gives the warning.
@@ -444,19 +462,32 @@ async fn warn_of_what_stays(client: &Client, grant: &ledger::Issued) -> Result<(
     Ok(())
 }
 
-/// The chunks that are `recorded` as withdrawn become those `after`.
+/// The bytes of other forms that surely fit in the list beside the `new` withdrawals. Half is left for manifests.
+fn room_for_forms(client: &Client, withdrawals: &Withdrawals, new: &[usize]) -> u64 {
+    let chunks = List::MAX_ITEMS.saturating_sub(withdrawals.withdrawn().len()) / 2;
+    let named = new.iter().filter_map(|at| withdrawals.all[*at].place.as_ref());
+    let room = chunks as u64 * client.network().params().chunk_bytes() as u64;
+    named.fold(room, |room, (.., link)| room.saturating_sub(link.bytes()))
+}
+
+/// Of a withdrawal and the forms that end with it. The chunks that are `recorded` as withdrawn become those `after`.
 fn effect_of_undo(
-    undone: &Withdrawal,
+    undone: &[Withdrawal],
     (recorded, after): (&BTreeSet<Address>, &BTreeSet<Address>),
     takedowns: &Takedowns,
-) -> String {
-    let (number, stay) = (undone.number, undone.withdrawn.intersection(after).count());
-    format!(
-        "Undoing withdrawal {number} ({}) gives back {}. Other withdrawals cover {stay}, and {} are purged.",
-        undone.what,
+) -> Option<String> {
+    let (Withdrawal { number, what, .. }, forms) = undone.split_first()?;
+    let stay =
+        BTreeSet::from_iter(undone.iter().flat_map(|it| it.withdrawn.intersection(after))).len();
+    let forms = forms.iter().map(|it| {
+        format!("\n  That ends withdrawal {} ({:?}), its other form.", it.number, it.what)
+    });
+    Some(format!(
+        "Undoing withdrawal {number} ({what}) gives back {}. Other withdrawals cover {stay}, and {} are purged.{}",
         count(recorded.difference(after).filter(|c| !takedowns.is_purged(c)).count(), "chunk"),
-        undone.under(takedowns).purged.len()
-    )
+        undone.iter().map(|it| it.under(takedowns).purged.len()).sum::<usize>(),
+        String::from_iter(forms)
+    ))
 }
 
 fn effect(withdrawal: &Withdrawal, outcome: &LineOutcome) -> String {

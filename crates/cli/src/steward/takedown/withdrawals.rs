@@ -143,6 +143,13 @@ impl Withdrawals {
         self.all[index].register = new.register;
         self.all[index].is_of_newest |= new.is_of_newest;
         self.all[index].is_of_one_version &= new.is_of_one_version;
+        // What a person has named ends only by its own number.
+        let form_of = &mut self.all[index].form_of;
+        if form_of.is_empty() || new.form_of.is_empty() {
+            form_of.clear();
+        } else {
+            form_of.extend(new.form_of);
+        }
         index
     }
 
@@ -157,7 +164,8 @@ impl Withdrawals {
         let number = if is_taken { self.numbered + 1 } else { old.number };
         self.numbered = self.numbered.max(number);
         let (withdrawn, purged, index) = (BTreeSet::new(), BTreeSet::new(), self.all.len());
-        self.all.push(Withdrawal { number, withdrawn, purged, register: None, ..old.clone() });
+        let old = Withdrawal { register: None, form_of: BTreeSet::new(), ..old.clone() };
+        self.all.push(Withdrawal { number, withdrawn, purged, ..old });
         index
     }
 

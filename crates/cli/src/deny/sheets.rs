@@ -1,0 +1,69 @@
+//! A denied file's [other forms](crate::other_forms), which become targets of the same denial.
+
+use std::collections::{BTreeSet, HashSet};
+
+use sectionstore_client::{Reader, Reference};
+use sectionstore_gateway::Finding;
+use serde_json::Value;
+
+use crate::other_forms::{NamedFile, OnlyFile};
+
+/// Half of what a denial can hold.
+const MOST_CHUNKS: u64 = 1_000_000;
+
+/// What the tables have added to one denial.
+#[derive(Default)]
+pub struct Sheets {
+    pub text: Vec<String>,
+    pub json: Vec<Value>,
+    pub warnings: BTreeSet<String>,
+    /// The paths of the forms, each from its name or link.
+    shown: HashSet<String>,
+}
+
+impl Sheets {
+    /// For each of the `findings`, it goes by the table of each version that has the file.
+    pub async fn bring(
+        (reader, flag): (&Reader, OnlyFile),
+        findings: &mut [Finding],
+        chunk_bytes: usize,
+    ) -> Vec<Self> {
+        // The newest come first, as the time for tables may run out.
+        let files = findings.iter().enumerate().flat_map(|(nth, it)| {
+            it.has_file_in.iter().rev().map(move |(root, top)| {
+                let at = Reference::new(root.clone(), &it.record.path);
+                (nth, NamedFile { at, top: top.clone() })
+            })
+        });
+        let (owners, files): (Vec<_>, Vec<_>) = files.unzip();
+        let found = flag.find(reader, &files, MOST_CHUNKS * chunk_bytes as u64).await;
+        let mut all = Vec::from_iter(findings.iter().map(|_| Self::default()));
+        let (mut seen, mut has_warned) = (HashSet::new(), HashSet::new());
+        for ((nth, file), mut found) in owners.into_iter().zip(&files).zip(found) {
+            let (finding, sheets) = (&mut findings[nth], &mut all[nth]);
+            // Most versions have the same forms.
+            found
+                .forms
+                .retain(|it| seen.insert((nth, it.at.path.clone(), it.link.clone(), it.fate)));
+            for (at, link) in found.taken() {
+                finding.denial.targets.insert(link.clone());
+                let root = finding.record.root.to_string();
+                sheets.shown.insert(format!(
+                    "{}/{}",
+                    root.split('@').next().unwrap_or(&root),
+                    at.path
+                ));
+            }
+            sheets.text.extend(found.text(&file.at, |_| None));
+            sheets.json.extend(found.json(&file.at, |_| None));
+            let own = format!("{:?}", file.at.to_string());
+            let is_new = |it: &String| has_warned.insert((nth, it.replace(&own, "")));
+            sheets.warnings.extend(found.warnings.into_iter().filter(is_new));
+        }
+        all
+    }
+
+    pub fn has_shown(&self, place: &str) -> bool {
+        self.shown.contains(place)
+    }
+}
