@@ -16,6 +16,7 @@ mod read_ahead;
 mod ready;
 mod resuming;
 mod search;
+mod sheet_hits;
 mod slow;
 mod stop;
 mod texts;

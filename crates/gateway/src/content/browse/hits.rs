@@ -1,5 +1,7 @@
 //! A folder's `?search=WORDS`: a page of hits, or the same as JSON.
 
+use std::collections::HashMap;
+
 use axum::response::Response;
 use futures_util::future::try_join_all;
 use maud::{Markup, html};
@@ -7,6 +9,7 @@ use sectionstore_client::{FolderLink, Reference, escape};
 use serde_json::json;
 
 use super::forms::scans_of;
+use super::sheet_hits::{Shown, Volumes};
 use super::{PageQuery, PageRequest, optional, turn};
 use crate::html::number;
 use crate::place::join;
@@ -18,8 +21,14 @@ const HITS_PER_PAGE: usize = 50;
 /// A page follows the paths of all hits before it. A count of those that it skipped would tell what is in a withdrawn text.
 const MOST_PAGES: usize = 20;
 
-/// A hit, and the path of the scan that it is the text of, from the top.
-type Hit = (Candidate, Option<String>);
+/// A file with the words. It stands for all forms of its sheet, if a table states one.
+struct Hit {
+    file: Candidate,
+    /// The path of the scan that it is the text of, from the top.
+    scan: Option<String>,
+    /// None outside a volume.
+    shown: Option<Shown>,
+}
 
 #[derive(Default)]
 struct Hits {
@@ -53,23 +62,40 @@ async fn find(
     let at = (visit.place, visit.version.map(|version| version.name()));
     let mut candidates =
         visit.content.shared.search.find(at, (folder, &visit.content.reader), phrases).await?;
-    let (inside, mut found) = (visit.inside(), Vec::new());
+    let (inside, top) = (visit.inside(), visit.top(&visit.place.root, visit.version));
+    let whole = |hit: &Candidate| join(&visit.place.path, &hit.path);
+    let (mut found, mut volumes) = (Vec::<Candidate>::new(), Volumes::new(&top));
+    // Where each sheet is among those found.
+    let mut sheets = HashMap::new();
     let end = page * HITS_PER_PAGE;
     while found.len() <= end
-        && let Some(next) = candidates.next(HITS_PER_PAGE + 1).await?
+        && let Some(mut next) = candidates.next(HITS_PER_PAGE + 1).await?
     {
         let admitted = try_join_all(next.iter().map(|hit| inside.admit(&hit.path))).await?;
-        for (hit, admitted) in next.into_iter().zip(admitted) {
-            if admitted.is_some_and(|it| it.link == hit.link) {
-                found.push(hit);
+        let mut links = admitted.into_iter().map(|it| it.map(|it| it.link));
+        next.retain(|hit| links.next().flatten().as_ref() == Some(&hit.link));
+        volumes.meet(&Vec::from_iter(next.iter().map(whole))).await;
+        for hit in next {
+            let place =
+                volumes.sheet_of(&whole(&hit)).map(|it| *sheets.entry(it).or_insert(found.len()));
+            match place.and_then(|place| found.get_mut(place)) {
+                Some(first) if first.snippet.is_empty() && !hit.snippet.is_empty() => *first = hit,
+                Some(_) => {}
+                None => found.push(hit),
             }
         }
     }
-    let (has_more, top) = (found.len() > end, visit.top(&visit.place.root, visit.version));
+    let has_more = found.len() > end;
     let found = Vec::from_iter(found.into_iter().take(end).skip(end - HITS_PER_PAGE));
-    let paths = Vec::from_iter(found.iter().map(|hit| join(&visit.place.path, &hit.path)));
-    let mut scans = scans_of(&top, &paths).await;
-    let hits = Vec::from_iter(found.into_iter().zip(paths.iter().map(|it| scans.remove(it))));
+    let paths = Vec::from_iter(found.iter().map(whole));
+    // Only names can tell the scan of a file that no table states.
+    let loose = Vec::from_iter(paths.iter().filter(|it| volumes.sheet_of(it).is_none()).cloned());
+    let (shown, mut scans) = tokio::join!(volumes.show(&paths), scans_of(&top, &loose));
+    let hits = found.into_iter().zip(paths).zip(shown).map(|((file, path), shown)| {
+        let image = shown.as_ref().and_then(|it| it.image.clone());
+        Hit { file, scan: image.or_else(|| scans.remove(&path)), shown }
+    });
+    let hits = hits.collect();
     Ok(Hits {
         hits,
         has_more,
@@ -93,9 +119,18 @@ pub(super) async fn answer(
     if asked.json.is_none() {
         return visit.send(show(visit, words, page, found).await).await;
     }
-    let hits = Vec::from_iter(found.hits.iter().map(|(hit, scan)| {
-        let snippet = if hit.snippet.is_empty() { &hit.path } else { hit.snippet.fragment() };
-        json!({ "path": hit.path, "snippet": snippet, "page": page_of(visit, hit, scan) })
+    let hits = Vec::from_iter(found.hits.iter().map(|hit @ Hit { file, shown, .. }| {
+        let snippet = if file.snippet.is_empty() { &file.path } else { file.snippet.fragment() };
+        let mut json =
+            json!({ "path": file.path, "snippet": snippet, "page": page_of(visit, hit, words) });
+        if let Some(Shown { volume, title, sheet, thumbnail, .. }) = shown {
+            let (number, label) = sheet.clone().unzip();
+            json["volume"] = json!(url_of(visit, volume) + "/");
+            (json["title"], json["sheet"], json["label"]) =
+                (json!(title), json!(number), json!(label));
+            json["thumbnail"] = json!(thumbnail.as_ref().map(|it| url_of(visit, it)));
+        }
+        json
     }));
     let all = json!({
         "hits": hits, "more": found.has_more, "complete": !(found.may_lack_some || found.has_wide_star),
@@ -114,10 +149,44 @@ pub(super) async fn any(
     Some(show(visit, words, 1, found).await)
 }
 
-/// The URL of the page of `scan`, or without one of `hit` itself.
-fn page_of(visit: &PageRequest, hit: &Candidate, scan: &Option<String>) -> String {
-    let path = scan.clone().unwrap_or_else(|| join(&visit.place.path, &hit.path));
-    url(&Reference::new(visit.root.clone(), &path).url()) + "?view"
+fn url_of(visit: &PageRequest, path: &str) -> String {
+    url(&Reference::new(visit.root.clone(), path).url())
+}
+
+/// The URL of the page of the hit's scan, or without one of its own. A sheet's page marks the `words`.
+fn page_of(visit: &PageRequest, hit: &Hit, words: &str) -> String {
+    let path = hit.scan.clone().unwrap_or_else(|| join(&visit.place.path, &hit.file.path));
+    let is_sheet = hit.shown.as_ref().is_some_and(|it| it.sheet.is_some());
+    let marks = is_sheet.then(|| format!("&q={}", escape(words)));
+    url_of(visit, &path) + "?view" + &marks.unwrap_or_default()
+}
+
+fn row(visit: &PageRequest, hit: &Hit, words: &str) -> Markup {
+    let (Hit { file, scan, shown }, page) = (hit, page_of(visit, hit, words));
+    let sheet = shown.as_ref().and_then(|it| it.sheet.as_ref());
+    let volume = shown.as_ref().map(|Shown { volume, title, .. }| {
+        let name = volume.rsplit('/').next().filter(|it| !it.is_empty());
+        title.as_deref().or(name).unwrap_or(visit.top_name())
+    });
+    html! { li {
+        @if let Some(thumbnail) = shown.as_ref().and_then(|it| it.thumbnail.as_ref()) {
+            a href=(page) tabindex="-1" aria-hidden="true" {
+                img src=(url_of(visit, thumbnail)) alt="" loading="lazy";
+            }
+        }
+        a href=(page) {
+            @if let Some(volume) = volume { bdi { (volume) } ", " }
+            @match sheet {
+                Some((place, label)) if label.is_empty() => { "sheet " (number(*place)) }
+                Some((_, label)) => bdi { (label) },
+                None => bdi { (file.path) },
+            }
+        }
+        @if scan.is_some() && sheet.is_none() {
+            " " small { a href={ (url_of(visit, &join(&visit.place.path, &file.path))) "?view" } { "(text)" } }
+        }
+        @if !file.snippet.is_empty() { p dir="auto" { (marked(&file.snippet)) } }
+    } }
 }
 
 async fn show(visit: &PageRequest<'_>, words: &str, page: usize, found: Hits) -> Markup {
@@ -152,11 +221,7 @@ async fn show(visit: &PageRequest<'_>, words: &str, page: usize, found: Hits) ->
                 " in this folder have not been searched. Such files are found only by their names."
             } }
         }
-        ul .hits { @for (hit, scan) in &hits { li {
-            a href=(page_of(visit, hit, scan)) { bdi { (hit.path) } }
-            @if scan.is_some() { " " small { a href=(page_of(visit, hit, &None)) { "(text)" } } }
-            @if !hit.snippet.is_empty() { p dir="auto" { (marked(&hit.snippet)) } }
-        } } }
+        ul .hits { @for hit in &hits { (row(visit, hit, words)) } }
         @if has_more || page > 1 {
             nav .bar aria-label="Pages of hits" {
                 (turn("prev", (page > 1).then(|| to(page - 1))))

@@ -9,6 +9,7 @@ mod forms;
 mod hits;
 mod iiif;
 mod record;
+mod sheet_hits;
 mod sorted;
 
 use std::time::Duration;
