@@ -17,6 +17,7 @@ mod ready;
 mod resuming;
 mod search;
 mod sheet_hits;
+mod sheets;
 mod slow;
 mod stop;
 mod texts;
