@@ -193,6 +193,8 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [updates.md](updates.md) | Nodes update themselves in turn, to releases that the root signs. |
 | [audit-rounds.md](audit-rounds.md) | An audit that resumes. |
 | [forms.md](forms.md) | Which files are one record in several forms, for hits, citations and withdrawals. |
+| [sheet-takedowns.md](sheet-takedowns.md) | What a takedown takes along with a file, by a table that it does not trust. |
+| [stars.md](stars.md) | `word*` among a million pages, and one hit for each sheet. |
 | [search.md](search.md) | An index that only proposes hits; ZIPs; IIIF. |
 
 ## The bugs of the last round

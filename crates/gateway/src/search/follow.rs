@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use sectionstore_client::sheets::{TABLE, Table};
+use sectionstore_client::sheets::{NOTE, TABLE, Table};
 use sectionstore_client::{
     Difference, Edit, Error, FileLink, FolderLink, Link, MAX_NESTING, Reader,
 };
@@ -141,6 +141,7 @@ impl Follower {
 fn new_item(path: String, link: Link) -> Change {
     let state = match &link {
         Link::File(file) if file.bytes() == 0 => State::Named,
+        Link::File(_) if std::path::Path::new(&path).ends_with(NOTE) => State::Named,
         Link::File(_) if !Format::may_be_at(&path) => unsearched(&path, &[]),
         // No reader gets into it.
         Link::Folder(_) if path.split('/').count() >= MAX_NESTING as usize => State::Named,

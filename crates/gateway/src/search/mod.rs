@@ -10,8 +10,6 @@ mod checked;
 mod follow;
 mod home;
 mod index;
-#[cfg(test)]
-mod million;
 mod query;
 mod text;
 mod unsearched;

@@ -22,6 +22,7 @@ fn volume(sheets: usize) -> (Vec<(String, String)>, String) {
             ),
         ]);
     }
+    files.push(("v/sheets.files/.note".into(), r#"{"made":["thumbnail"]}"#.into()));
     files.push(("v/sheets.csv".into(), table.clone()));
     (files, table)
 }
@@ -35,7 +36,7 @@ async fn a_sheet_is_one_hit_on_one_page_however_many_of_its_forms_match() {
         let expected = json!([{
             "path": "v/a/7.txt", "snippet": "Aldous page7", "page": format!("{top}v/jpg/7.jpg?view&q=page7"),
             "volume": format!("{top}v/"), "title": "Rate <book>", "sheet": 7, "label": "<7r>",
-            "thumbnail": format!("{top}v/small/7.jpg"),
+            "thumbnail": format!("{top}v/small/7.jpg?thumbnail"),
         }]);
         assert_eq!(site.search(&top, "page7").await["hits"], expected);
         let within = format!("{top}v/b/");
@@ -52,9 +53,13 @@ async fn a_sheet_is_one_hit_on_one_page_however_many_of_its_forms_match() {
         assert_eq!(sheets, Vec::from_iter((1..=70).map(Some)));
 
         let page = text(site.get(&format!("{top}?search=page7"), &[]).await).await;
-        assert!(page.contains("<bdi>Rate &lt;book&gt;</bdi>, <bdi>&lt;7r&gt;</bdi>"), "{page}");
+        assert!(page.contains("<bdi>Rate &lt;book&gt;</bdi> · <bdi>&lt;7r&gt;</bdi>"), "{page}");
         assert!(page.contains("1 record with") && page.contains("v/small/7.jpg"), "{page}");
-        assert_eq!(site.paths(&top, "thumbnail").await, [""; 0], "the table is no text");
+        assert_eq!(
+            site.paths(&top, "thumbnail").await,
+            [""; 0],
+            "the table and the note are no texts"
+        );
     }
 }
 
@@ -68,7 +73,7 @@ async fn a_hit_shows_no_title_label_or_thumbnail_that_is_withdrawn_or_denied() {
         for (path, content, unseen, seen) in [
             ("v/About.txt", ABOUT, "Rate", "small/1.jpg"),
             ("v/small/1.jpg", "thumbnail 1", "small/1.jpg", "Rate"),
-            ("v/jpg/1.jpg", "image 1", "1.jpg", "1r"),
+            ("v/all.tif", "tif", "all.tif", "small/1.jpg"),
             ("v/b/1.xml", &files[5].1, "paid", "1r"),
             ("v/sheets.csv", &table, "1r", "Aldous"),
         ] {
@@ -84,5 +89,11 @@ async fn a_hit_shows_no_title_label_or_thumbnail_that_is_withdrawn_or_denied() {
                 assert!(!answer.contains(unseen) && answer.contains(seen), "{path}: {answer}");
             }
         }
+        // The words of its texts are those of the scan.
+        match is_denied {
+            true => site.deny(&[format!("{link}/v/jpg/1.jpg")]).await,
+            false => site.withdraw([Address::of_chunk(b"image 1")]),
+        }
+        assert_eq!(site.paths(&top, "aldous").await, ["v/a/2.txt"]);
     }
 }

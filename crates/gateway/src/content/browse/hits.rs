@@ -9,7 +9,7 @@ use sectionstore_client::{FolderLink, Reference, escape};
 use serde_json::json;
 
 use super::forms::scans_of;
-use super::sheet_hits::{Shown, Volumes};
+use super::sheet_hits::{Shown, ShownSheet, Volumes};
 use super::{PageQuery, PageRequest, optional, turn};
 use crate::html::number;
 use crate::place::join;
@@ -24,10 +24,16 @@ const MOST_PAGES: usize = 20;
 /// A file with the words. It stands for all forms of its sheet, if a table states one.
 struct Hit {
     file: Candidate,
-    /// The path of the scan that it is the text of, from the top.
+    /// The path of the scan that it is the text of by its name, from the top.
     scan: Option<String>,
     /// None outside a volume.
     shown: Option<Shown>,
+}
+
+impl Hit {
+    fn sheet(&self) -> Option<&ShownSheet> {
+        self.shown.as_ref()?.sheet.as_ref()
+    }
 }
 
 #[derive(Default)]
@@ -64,7 +70,7 @@ async fn find(
         visit.content.shared.search.find(at, (folder, &visit.content.reader), phrases).await?;
     let (inside, top) = (visit.inside(), visit.top(&visit.place.root, visit.version));
     let whole = |hit: &Candidate| join(&visit.place.path, &hit.path);
-    let (mut found, mut volumes) = (Vec::<Candidate>::new(), Volumes::new(&top));
+    let (mut found, mut volumes) = (Vec::<Candidate>::new(), Volumes::new(visit, &top));
     // Where each sheet is among those found.
     let mut sheets = HashMap::new();
     let end = page * HITS_PER_PAGE;
@@ -74,10 +80,13 @@ async fn find(
         let admitted = try_join_all(next.iter().map(|hit| inside.admit(&hit.path))).await?;
         let mut links = admitted.into_iter().map(|it| it.map(|it| it.link));
         next.retain(|hit| links.next().flatten().as_ref() == Some(&hit.link));
-        volumes.meet(&Vec::from_iter(next.iter().map(whole))).await;
+        volumes.meet(&Vec::from_iter(next.iter().map(whole))).await?;
         for hit in next {
-            let place =
-                volumes.sheet_of(&whole(&hit)).map(|it| *sheets.entry(it).or_insert(found.len()));
+            let sheet = volumes.sheet_of(&whole(&hit));
+            if sheet.as_ref().is_some_and(|it| volumes.is_taken_down(it)) {
+                continue;
+            }
+            let place = sheet.map(|it| *sheets.entry(it).or_insert(found.len()));
             match place.and_then(|place| found.get_mut(place)) {
                 Some(first) if first.snippet.is_empty() && !hit.snippet.is_empty() => *first = hit,
                 Some(_) => {}
@@ -91,10 +100,8 @@ async fn find(
     // Only names can tell the scan of a file that no table states.
     let loose = Vec::from_iter(paths.iter().filter(|it| volumes.sheet_of(it).is_none()).cloned());
     let (shown, mut scans) = tokio::join!(volumes.show(&paths), scans_of(&top, &loose));
-    let hits = found.into_iter().zip(paths).zip(shown).map(|((file, path), shown)| {
-        let image = shown.as_ref().and_then(|it| it.image.clone());
-        Hit { file, scan: image.or_else(|| scans.remove(&path)), shown }
-    });
+    let hits = found.into_iter().zip(paths).zip(shown);
+    let hits = hits.map(|((file, path), shown)| Hit { file, scan: scans.remove(&path), shown });
     let hits = hits.collect();
     Ok(Hits {
         hits,
@@ -123,12 +130,12 @@ pub(super) async fn answer(
         let snippet = if file.snippet.is_empty() { &file.path } else { file.snippet.fragment() };
         let mut json =
             json!({ "path": file.path, "snippet": snippet, "page": page_of(visit, hit, words) });
-        if let Some(Shown { volume, title, sheet, thumbnail, .. }) = shown {
-            let (number, label) = sheet.clone().unzip();
-            json["volume"] = json!(url_of(visit, volume) + "/");
-            (json["title"], json["sheet"], json["label"]) =
-                (json!(title), json!(number), json!(label));
-            json["thumbnail"] = json!(thumbnail.as_ref().map(|it| url_of(visit, it)));
+        if let Some(Shown { folder, title, sheet }) = shown {
+            (json["volume"], json["title"]) = (json!(url_of(visit, folder) + "/"), json!(title));
+            if let Some(ShownSheet { number, label, thumbnail, .. }) = sheet {
+                (json["sheet"], json["label"]) = (json!(number), json!(label));
+                json["thumbnail"] = json!(thumbnail);
+            }
         }
         json
     }));
@@ -153,36 +160,30 @@ fn url_of(visit: &PageRequest, path: &str) -> String {
     url(&Reference::new(visit.root.clone(), path).url())
 }
 
-/// The URL of the page of the hit's scan, or without one of its own. A sheet's page marks the `words`.
+/// The URL of the page of the hit's sheet, which marks the `words`. Else that of its scan, or its own.
 fn page_of(visit: &PageRequest, hit: &Hit, words: &str) -> String {
+    if let Some(sheet) = hit.sheet() {
+        return format!("{}&q={}", sheet.page, escape(words));
+    }
     let path = hit.scan.clone().unwrap_or_else(|| join(&visit.place.path, &hit.file.path));
-    let is_sheet = hit.shown.as_ref().is_some_and(|it| it.sheet.is_some());
-    let marks = is_sheet.then(|| format!("&q={}", escape(words)));
-    url_of(visit, &path) + "?view" + &marks.unwrap_or_default()
+    url_of(visit, &path) + "?view"
 }
 
 fn row(visit: &PageRequest, hit: &Hit, words: &str) -> Markup {
-    let (Hit { file, scan, shown }, page) = (hit, page_of(visit, hit, words));
-    let sheet = shown.as_ref().and_then(|it| it.sheet.as_ref());
-    let volume = shown.as_ref().map(|Shown { volume, title, .. }| {
-        let name = volume.rsplit('/').next().filter(|it| !it.is_empty());
+    let (Hit { file, scan, shown }, sheet, page) = (hit, hit.sheet(), page_of(visit, hit, words));
+    let volume = shown.as_ref().map(|Shown { folder, title, .. }| {
+        let name = folder.rsplit('/').next().filter(|it| !it.is_empty());
         title.as_deref().or(name).unwrap_or(visit.top_name())
     });
     html! { li {
-        @if let Some(thumbnail) = shown.as_ref().and_then(|it| it.thumbnail.as_ref()) {
-            a href=(page) tabindex="-1" aria-hidden="true" {
-                img src=(url_of(visit, thumbnail)) alt="" loading="lazy";
-            }
+        @if let Some(thumbnail) = sheet.and_then(|it| it.thumbnail.as_ref()) {
+            a href=(page) tabindex="-1" aria-hidden="true" { img loading="lazy" src=(thumbnail) alt=""; }
         }
         a href=(page) {
-            @if let Some(volume) = volume { bdi { (volume) } ", " }
-            @match sheet {
-                Some((place, label)) if label.is_empty() => { "sheet " (number(*place)) }
-                Some((_, label)) => bdi { (label) },
-                None => bdi { (file.path) },
-            }
+            @if let Some(volume) = volume { bdi { (volume) } " · " }
+            bdi { (sheet.map_or(&file.path, |it| &it.heading)) }
         }
-        @if scan.is_some() && sheet.is_none() {
+        @if scan.is_some() {
             " " small { a href={ (url_of(visit, &join(&visit.place.path, &file.path))) "?view" } { "(text)" } }
         }
         @if !file.snippet.is_empty() { p dir="auto" { (marked(&file.snippet)) } }

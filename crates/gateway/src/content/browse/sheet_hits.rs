@@ -2,110 +2,115 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use futures_util::TryStreamExt;
-use futures_util::future::join_all;
-use sectionstore_client::sheets::{ABOUT, About, Belonging, MOST_ABOUT_BYTES};
-use sectionstore_client::{Link, text};
+use futures_util::future::{join_all, try_join_all};
+use sectionstore_client::sheets::Belonging;
 
-use super::optional;
+use super::sheets::Sheets;
+use super::{PageRequest, optional};
 use crate::content::inside::Inside;
+use crate::place::Location;
 use crate::problem::Problem;
 
-/// The volumes that one search has met, by the folders of its hits.
+/// A volume's folder from the top, and a sheet's place in it.
+pub(super) type SheetPlace = (String, usize);
+
+/// The volumes that one search has met. All paths are from the top.
 pub(super) struct Volumes<'a> {
+    visit: &'a PageRequest<'a>,
     top: &'a Inside,
-    /// None for a folder that lies under no usable table.
+    /// By the folders of the hits. None for one that lies under no usable table.
     met: HashMap<String, Option<Belonging>>,
+    /// None for a sheet that is taken down.
+    sheets: HashMap<SheetPlace, Option<ShownSheet>>,
 }
 
-/// What a hit shows of its volume and its sheet. Paths are from the top.
-#[derive(Default)]
-pub(super) struct Shown {
-    pub volume: String,
-    pub title: Option<String>,
-    /// Its number from 1, and its label.
-    pub sheet: Option<(usize, String)>,
-    /// The form whose page is the sheet's, unless that is the hit itself.
-    pub image: Option<String>,
+#[derive(Clone)]
+pub(super) struct ShownSheet {
+    pub number: usize,
+    pub label: String,
+    pub heading: String,
+    /// The URLs of its page and its thumbnail.
+    pub page: String,
     pub thumbnail: Option<String>,
+}
+
+/// What a hit shows of the volume that it lies in.
+pub(super) struct Shown {
+    pub folder: String,
+    pub title: Option<String>,
+    pub sheet: Option<ShownSheet>,
 }
 
 fn folder_of(path: &str) -> &str {
     path.rsplit_once('/').unwrap_or_default().0
 }
 
-/// The place of the file's sheet. A file of many sheets is a hit of its own.
-fn place(file: &Belonging) -> Option<usize> {
-    let mut sheets = file.sheets();
-    sheets.next().filter(|_| sheets.next().is_none()).map(|it| it.0)
-}
-
 impl<'a> Volumes<'a> {
-    pub fn new(top: &'a Inside) -> Self {
-        Self { top, met: HashMap::new() }
+    pub fn new(visit: &'a PageRequest<'a>, top: &'a Inside) -> Self {
+        Self { visit, top, met: HashMap::new(), sheets: HashMap::new() }
     }
 
-    /// Looks for the tables above those `paths` whose folders are new.
-    pub async fn meet(&mut self, paths: &[String]) {
+    /// Looks for the tables above the `paths`, and judges their sheets.
+    pub async fn meet(&mut self, paths: &[String]) -> Result<(), Problem> {
         let mut new = BTreeMap::from_iter(paths.iter().map(|it| (folder_of(it), it)));
         new.retain(|folder, _| !self.met.contains_key(*folder));
         let looks = Vec::from_iter(new.values().map(|path| optional(self.top.belonging(path))));
         for (folder, found) in new.keys().zip(join_all(looks).await) {
             self.met.insert((*folder).into(), found.flatten().filter(|it| it.volume.is_ok()));
         }
+        let mut new =
+            BTreeMap::from_iter(paths.iter().filter_map(|it| Some((self.sheet_of(it)?, it))));
+        new.retain(|place, _| !self.sheets.contains_key(place));
+        let judged = Vec::from_iter(new.iter().map(|(place, path)| self.judge(path, place.1)));
+        let judged = try_join_all(judged).await?;
+        self.sheets.extend(new.into_keys().zip(judged));
+        Ok(())
     }
 
-    fn belonging(&self, path: &str) -> Option<Belonging> {
-        let other = self.met.get(folder_of(path))?.as_ref()?;
-        let within = path.strip_prefix(&other.path(""))?.into();
-        Some(Belonging { within, ..other.clone() })
+    fn volume_of(&self, path: &str) -> Option<&Belonging> {
+        self.met.get(folder_of(path))?.as_ref()
     }
 
-    /// The same for all forms of one sheet. The `path` has been [met](Self::meet).
-    pub fn sheet_of(&self, path: &str) -> Option<(String, usize)> {
-        let file = self.belonging(path)?;
-        place(&file).map(|place| (file.folder, place))
+    /// The same for all forms of one sheet. A file of many sheets has none, and is a hit of its own.
+    pub fn sheet_of(&self, path: &str) -> Option<SheetPlace> {
+        let found = self.volume_of(path)?;
+        let places = found.volume.as_ref().ok()?.sheets_of(path.strip_prefix(&found.path(""))?);
+        (places.len() == 1).then(|| (found.folder.clone(), places[0]))
+    }
+
+    /// A text that is still served shows the words of its scan, so it is no hit either.
+    pub fn is_taken_down(&self, place: &SheetPlace) -> bool {
+        self.sheets.get(place).is_none_or(Option::is_none)
+    }
+
+    async fn judge(&self, path: &str, at: usize) -> Result<Option<ShownSheet>, Problem> {
+        let Some(Belonging { folder, volume: Ok(volume), .. }) = self.volume_of(path) else {
+            return Ok(None);
+        };
+        let place = Location { root: self.top.place.root.clone(), path: folder.clone() };
+        let sheets =
+            Sheets { inside: Inside { place, ..self.visit.inside() }, volume: volume.clone() };
+        let (here, lasting) = (sheets.url(self.visit.root), sheets.url(&self.visit.lasting_root()));
+        Ok(sheets.judge(at..at + 1).await?.pop().flatten().map(|sheet| ShownSheet {
+            number: sheet.number,
+            label: sheet.label(),
+            heading: sheet.heading(),
+            page: here + &sheet.href(),
+            thumbnail: sheet.thumbnail().map(|(href, _)| lasting + &href),
+        }))
     }
 
     /// For each of the `paths` that lies in a volume.
     pub async fn show(&self, paths: &[String]) -> Vec<Option<Shown>> {
-        let files = Vec::from_iter(paths.iter().map(|it| self.belonging(it)));
-        let abouts = BTreeMap::from_iter(files.iter().flatten().map(|it| (&it.folder, it)));
-        let titles = join_all(Vec::from_iter(abouts.values().map(|it| optional(self.title(it)))));
-        let sheets = join_all(Vec::from_iter(files.iter().map(|it| self.sheet(it.as_ref()))));
-        let (titles, mut sheets) = tokio::join!(titles, sheets);
-        let titles = HashMap::<_, _>::from_iter(abouts.into_keys().zip(titles));
-        for shown in sheets.iter_mut().flatten() {
-            shown.title = titles[&shown.volume].clone().flatten();
-        }
-        sheets
-    }
-
-    async fn title(&self, file: &Belonging) -> Result<Option<String>, Problem> {
-        let Some(about) = self.top.admit(&file.path(ABOUT)).await? else { return Ok(None) };
-        let Link::File(link) = &about.link else { return Ok(None) };
-        if link.bytes() > MOST_ABOUT_BYTES {
-            return Ok(None);
-        }
-        let bytes = about.reader.read(link, 0..link.bytes()).map_ok(Vec::from).try_concat().await?;
-        Ok(About::parse(&text::from_bytes(&bytes).0).0.title)
-    }
-
-    async fn sheet(&self, file: Option<&Belonging>) -> Option<Shown> {
-        let file = file?;
-        let mut shown = Shown { volume: file.folder.clone(), ..Shown::default() };
-        let (Some(place), Ok(volume)) = (place(file), &file.volume) else { return Some(shown) };
-        let sheet = &volume.sheets[place];
-        let public = async |path: &Option<String>| {
-            let path = file.path(path.as_ref()?);
-            optional(self.top.admit(&path)).await?.map(|_| path)
+        let show = async |path: &String| {
+            let folder = self.volume_of(path)?.folder.clone();
+            let title = match optional(self.top.admit(&folder)).await.flatten() {
+                Some(admitted) => self.visit.about(&admitted).await.title,
+                None => None,
+            };
+            let sheet = self.sheet_of(path).and_then(|place| self.sheets.get(&place)?.clone());
+            Some(Shown { folder, title, sheet })
         };
-        let (image, thumbnail) = tokio::join!(public(&sheet.image), public(&sheet.thumbnail));
-        // A thumbnail shows its image, also if that alone was taken down.
-        shown.thumbnail = thumbnail.filter(|_| image.is_some() == sheet.image.is_some());
-        shown.image =
-            image.filter(|_| sheet.image.iter().all(|it| volume.sheets_of(it).len() == 1));
-        shown.sheet = Some((place + 1, sheet.label.clone()));
-        Some(shown)
+        join_all(Vec::from_iter(paths.iter().map(show))).await
     }
 }
