@@ -19,8 +19,8 @@ pub use self::about::{ABOUT, About, MOST_ABOUT_BYTES};
 pub use self::table::{BadTable, MOST_BYTES, MOST_FORMS, MOST_SHEETS, Role, Sheet, TABLE, Table};
 use crate::{Error, FileLink, FolderLink, Link, Reader, spelling};
 
-/// Where in a volume `prepare` notes what it has made. That is nothing for readers.
-pub const NOTE: &str = "sheets.files/.note";
+/// The folder in which `prepare` keeps its note, and a folder for each kind of file that it makes.
+pub const MADE: &str = "sheets.files";
 /// The folders that are looked into at once. Some exports have one for each sheet.
 const FOLDERS_AT_ONCE: usize = 64;
 /// The names that are looked up at once in one folder. Its pages have about 400 each.

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use sectionstore_client::sheets::{NOTE, TABLE, Table};
+use sectionstore_client::sheets::{TABLE, Table};
 use sectionstore_client::{
     Difference, Edit, Error, FileLink, FolderLink, Link, MAX_NESTING, Reader,
 };
@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use super::home::Home;
 use super::index::{Change, Index, Item, State, View};
 use super::text::Format;
-use super::{Unsearched, blocking, in_background};
+use super::{Unsearched, blocking, in_background, paths};
 use crate::admission::Gate;
 use crate::budget::Budget;
 use crate::content::media::{self, SNIFF_BYTES};
@@ -141,7 +141,12 @@ impl Follower {
 fn new_item(path: String, link: Link) -> Change {
     let state = match &link {
         Link::File(file) if file.bytes() == 0 => State::Named,
-        Link::File(_) if std::path::Path::new(&path).ends_with(NOTE) => State::Named,
+        // A master stands for the pictures that are made of it.
+        Link::File(_)
+            if paths::is_note(&path) || paths::is_made(&path) && !Format::may_be_at(&path) =>
+        {
+            State::Named
+        }
         Link::File(_) if !Format::may_be_at(&path) => unsearched(&path, &[]),
         // No reader gets into it.
         Link::Folder(_) if path.split('/').count() >= MAX_NESTING as usize => State::Named,

@@ -25,6 +25,7 @@ use tantivy::{
 use tracing::warn;
 
 use super::checked::{self, Checked, Held};
+use super::paths;
 use super::query::Queries;
 use super::text::{Format, Words, unsure};
 use super::unsearched::{LeftOut, Unsearched};
@@ -199,7 +200,8 @@ fn folders_above(path: &str) -> impl Iterator<Item = &str> {
 
 fn document(top: &str, Item { path, link, after }: &Item, state: State) -> TantivyDocument {
     let (mut document, mut keys) = (TantivyDocument::new(), vec![key("at", path)]);
-    document.add_text(PATH, format!("{top}{path}"));
+    let has_no_text = matches!(state, State::Named);
+    document.add_pre_tokenized_text(PATH, paths::words(format!("{top}{path}"), has_no_text));
     document.add_text(LINK, link.to_string());
     document.add_text(AFTER, after);
     let tie = Hash::of("tie", path).0;

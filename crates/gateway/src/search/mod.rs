@@ -10,6 +10,7 @@ mod checked;
 mod follow;
 mod home;
 mod index;
+mod paths;
 mod query;
 mod text;
 mod unsearched;

@@ -23,6 +23,7 @@ fn volume(sheets: usize) -> (Vec<(String, String)>, String) {
         ]);
     }
     files.push(("v/sheets.files/.note".into(), r#"{"made":["thumbnail"]}"#.into()));
+    files.push(("v/sheets.files/images/loose.jpg".into(), "made".into()));
     files.push(("v/sheets.csv".into(), table.clone()));
     (files, table)
 }
@@ -55,11 +56,10 @@ async fn a_sheet_is_one_hit_on_one_page_however_many_of_its_forms_match() {
         let page = text(site.get(&format!("{top}?search=page7"), &[]).await).await;
         assert!(page.contains("<bdi>Rate &lt;book&gt;</bdi> · <bdi>&lt;7r&gt;</bdi>"), "{page}");
         assert!(page.contains("1 record with") && page.contains("v/small/7.jpg"), "{page}");
-        assert_eq!(
-            site.paths(&top, "thumbnail").await,
-            [""; 0],
-            "the table and the note are no texts"
-        );
+        for in_every_volume in ["thumbnail", "she*", "files", "images", "note", "csv"] {
+            assert_eq!(site.paths(&top, in_every_volume).await, [""; 0], "{in_every_volume}");
+        }
+        assert_eq!(site.paths(&top, "loose").await, ["v/sheets.files/images/loose.jpg"]);
     }
 }
 

@@ -10,6 +10,7 @@ use sectionstore_client::testing::Memory;
 use super::*;
 
 const SHEETS: usize = 5;
+const PDFS: [&str; 2] = ["vol/all.PDF", "vol/vol_pdf/all.pdf"];
 
 struct Model {
     /// Each file's path from the top, and its content.
@@ -22,9 +23,10 @@ impl Model {
     fn new(rng: &mut Rng) -> Self {
         let (mut files, mut rows) = (BTreeMap::new(), Vec::new());
         let mut table = "label,image,thumbnail,master,text,other\n".to_owned();
-        for path in ["outside.jpg", "vol/loose.jpg"] {
+        for path in ["outside.jpg", "outside.pdf", "vol/loose.jpg", "vol/notes/guide.pdf"] {
             files.insert(path.to_owned(), path.to_owned());
         }
+        files.extend(PDFS.iter().filter(|_| rng.bool()).map(|it| (it.to_string(), it.to_string())));
         for sheet in 0..SHEETS {
             let cells = ["jpg", "thumb", "tif", "txt", "xml"].map(|kind| {
                 let (path, content) = match rng.u8(..10) {
@@ -63,7 +65,8 @@ impl Model {
             others.any(|it| self.files[it] == self.files[path])
         };
         let is_taken = |it: &&String| *it != named && !self.files[*it].is_empty();
-        row.iter().filter(is_taken).filter(|it| !is_alike(*it)).cloned().collect()
+        let pdfs = self.files.keys().filter(|it| PDFS.contains(&it.as_str()));
+        row.iter().filter(is_taken).filter(|it| !is_alike(*it)).chain(pdfs).cloned().collect()
     }
 }
 

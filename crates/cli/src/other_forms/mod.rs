@@ -1,10 +1,13 @@
 //! What `steward withdraw` and `deny add` take along with a file: the other forms of its sheet, as its volume's table
-//! states them.
+//! states them, and the volume's [`pdfs`].
 //!
 //! A table is any publisher's data. So it can only add files from its own folder, each of which is shown, and whatever
 //! is wrong with it ends in a warning. `journal/sheet-takedowns.md` has the reasons for each rule.
 
-use std::collections::{BTreeSet, HashSet};
+mod pdfs;
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -54,7 +57,8 @@ pub struct OtherForm {
     pub at: Reference,
     pub link: Option<Link>,
     pub fate: Fate,
-    role: Role,
+    /// None for the volume's PDF.
+    role: Option<Role>,
     /// The other sheets that are in this very file.
     holds: usize,
 }
@@ -90,10 +94,12 @@ impl OnlyFile {
         });
         let (going, mut counted) = (HashSet::<_>::from_iter(sheets), HashSet::new());
         let named = HashSet::<_>::from_iter(files.iter().map(|it| it.at.to_string()));
+        let mut pdfs = HashMap::new();
         for (file, found) in files.iter().zip(&mut all) {
             found.decide(file, |folder, place| {
                 going.contains(&(file.top.clone(), folder.into(), place))
             });
+            found.add_pdfs((reader, deadline), file, &mut pdfs).await;
             found.forms.retain(|form| !named.contains(&form.at.to_string()));
             for form in found.forms.iter_mut().filter(|it| it.fate == Fate::Taken) {
                 let new = form.link.as_ref().filter(|it| !counted.contains(*it));
@@ -169,7 +175,7 @@ impl OtherForms {
             }
             let (at, link) =
                 (Reference::new(file.at.root.clone(), &form.path), form.link.map(Link::File));
-            forms.push(OtherForm { at, link, fate, role: form.role, holds: form.sheets - 1 });
+            forms.push(OtherForm { at, link, fate, role: Some(form.role), holds: form.sheets - 1 });
         }
         let label =
             if sheet.label.is_empty() { String::new() } else { format!(" ({:?})", sheet.label) };
@@ -179,6 +185,36 @@ impl OtherForms {
                 "another sheet has a file with the same bytes as {what:?}. Both stay, or both go."
             )
         }));
+    }
+
+    /// Those that are `known` are by the addresses of their volumes, which many files and versions share.
+    async fn add_pdfs(
+        &mut self,
+        (reader, deadline): (&Reader, Instant),
+        file: &NamedFile,
+        known: &mut HashMap<usize, Option<Vec<(String, Link)>>>,
+    ) {
+        let Some((stated @ Belonging { volume: Ok(volume), .. }, ..)) = self.only_sheet() else {
+            return;
+        };
+        let pdfs = match known.entry(Arc::as_ptr(volume).addr()) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => {
+                let found = timeout_at(deadline, pdfs::of(reader, &file.top, stated)).await;
+                new.insert(found.ok().and_then(Result::ok))
+            }
+        };
+        let forms = Vec::from_iter(pdfs.iter().flatten().map(|(path, link)| OtherForm {
+            at: Reference::new(file.at.root.clone(), &stated.path(path)),
+            link: Some(link.clone()),
+            fate: Fate::Taken,
+            role: None,
+            holds: volume.sheets.len() - 1,
+        }));
+        let warning =
+            format!("not all of {:?} could be listed, so its PDF may stay public.", stated.folder);
+        self.warnings.extend(pdfs.is_none().then_some(warning));
+        self.forms.extend(forms);
     }
 
     pub fn taken(&self) -> impl Iterator<Item = (&Reference, &Link)> {
@@ -224,7 +260,10 @@ impl OtherForms {
                     "is LEFT, as its folder is taken down. It comes back with that".into()
                 }
             };
-            let holds = (*holds > 0).then(|| {
+            let holds = (*holds > 0 || role.is_none()).then(|| {
+                if role.is_none() {
+                    return " No row names it, so it may hold every sheet.".into();
+                }
                 format!(" It also holds {}, whose own files stay.", count(*holds, "other sheet"))
             });
             lines.push(format!(
@@ -253,7 +292,8 @@ impl OtherForms {
     }
 }
 
-fn word(role: Role) -> &'static str {
+fn word(role: Option<Role>) -> &'static str {
+    let Some(role) = role else { return "whole" };
     match role {
         Role::Image => "image",
         Role::Thumbnail => "thumbnail",
