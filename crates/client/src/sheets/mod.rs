@@ -19,6 +19,8 @@ pub use self::about::{ABOUT, About, MOST_ABOUT_BYTES};
 pub use self::table::{BadTable, MOST_BYTES, MOST_FORMS, MOST_SHEETS, Role, Sheet, TABLE, Table};
 use crate::{Error, FileLink, FolderLink, Link, Reader, spelling};
 
+/// The folder in which `prepare` keeps its note, and a folder for each kind of file that it makes.
+pub const MADE: &str = "sheets.files";
 /// The folders that are looked into at once. Some exports have one for each sheet.
 const FOLDERS_AT_ONCE: usize = 64;
 /// The parts of one folder that are looked into at once.
@@ -45,6 +47,11 @@ impl Volume {
     /// The places in [`Self::sheets`] of those that have the file at `path` as a form.
     pub fn sheets_of(&self, path: &str) -> &[usize] {
         self.files.get(&*spelling::canonical(path)).map_or(&[], |file| &file.sheets)
+    }
+
+    /// The content of each file, and the places of its sheets.
+    pub fn files(&self) -> impl Iterator<Item = (&FileLink, &[usize])> {
+        self.files.values().filter_map(|it| Some((it.link.as_ref()?, &*it.sheets)))
     }
 
     /// The content of a form. None if a folder on the way to it is taken down. The form itself may be, too.

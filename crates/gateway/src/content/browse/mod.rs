@@ -12,6 +12,7 @@ mod hits;
 mod iiif;
 mod record;
 mod sheet;
+mod sheet_hits;
 mod sheets;
 mod sorted;
 mod volume;
