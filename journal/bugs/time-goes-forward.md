@@ -1,12 +1,12 @@
 # A withdrawn version moves files' times forward
 
-**Narrowed in 0.6.0:** a theft that one command undoes keeps the times. It stays for other withdrawals of a version, and past the note's limits: see [what stays](#what-stays). An independent test of S3 found it in 0.4.0.
+**Fixed in 0.6.0:** each withdrawal notes what it hides, and its notice names the note. See [the fix](#the-fix-the-notice-names-the-note), which has replaced the edits' notes below. An independent test of S3 found it in 0.4.0.
 
 **How it showed.** After `restore` and `withdraw --written-by`, an untouched file had the time of the `restore`. `aws s3 sync` passed over a correction that had been made before.
 
 **Cause.** The thief's version cannot be read, so it counts as a change of all that is under its withdrawn pages.
 
-**Why it stays.** Nobody can tell any more which files the thief changed. If the version counted as no change, a reader or a mirror with the thief's bytes would be told that they are current, which is [the worse fault](time-goes-back.md).
+**Why it stayed.** Nobody can tell any more which files the thief changed. If the version counted as no change, a reader or a mirror with the thief's bytes would be told that they are current, which is [the worse fault](time-goes-back.md).
 A gateway could compare each version as it comes, but one that starts later could not, and the two would disagree.
 
 **No fix is possible for a gateway that starts after the withdrawal.** Take two thieves: one adds a file, and the other also replaces `page.txt` at the same length. Both versions have the same sizes, and no node serves their top pages. `restore` makes the same version after either.
@@ -36,7 +36,7 @@ A note now has each comparison by itself, back to the grant's first version, wit
 Any edit writes one if the newest version's grant is revoked. That is a fact in the notices, which an edit has at hand, so other edits read nothing more. A note in a withdrawn version does not count.
 A seeded test has 200 histories of two grants, through `put` and S3, and four kinds of cure. `cures` in `s3_faults.py` runs three with `aws`.
 
-## What stays
+## What the edits' notes left
 
 - A version that is withdrawn although its grant is not revoked, such as the staff's own mistake.
 - A withdrawal that comes before the cure.
@@ -72,3 +72,24 @@ So it narrows the bug further, and does not close it. It is kept as [a patch](..
 
 A withdrawal on these tiny names took 1.2 to 1.4 s, where it took 0.4 to 1.1. It may wait 30 s for its notes, and reads every name. `audit` and a purge still worked, and `rescue` writes each note as a record without a name.
 Before it can be merged, it needs a seeded test, a decision on the steward's key as a grant, the manual's lines, and a new case for `time-goes-forward.py`, which now passes.
+
+## The fix: the notice names the note
+
+Both rows that the trial failed came from where the note was kept, and from writing it only once.
+
+- **Its link is a field of the steward's notice.** A gateway that hears of a withdrawal so hears of its note, no register is needed, and `replace-key` carries the field over with all others.
+- **Each withdrawal writes the whole note anew,** through the newest version, as the steward's key reads what is withdrawn. What is purged meanwhile is carried over from the last note. An undo writes it too, and a withdrawal of files alone does not, as it hides no page.
+- **A folder that is hidden in that version stands for all in it.** Leaving its paths out would date them too *early* if the folder came back while the note stayed, which is the worse fault.
+- **Rows that a `restore` has dropped are noted as times.** Copying the encrypted rows was simpler, but a thief's metadata would then outlast its purge.
+
+So the edits' notes went, with their guess at who is a thief, and their limits of 1,000 versions and 4,000 paths. No release had them.
+
+| other ideas | why not |
+|---|---|
+| Hashes of the paths alone, which need no version to resolve them | Anyone could confirm a guess at a withdrawn file's name. |
+| In doubt, listings give the earlier time, and conditions the later | By reading, `aws s3 sync` is then right for uploads and downloads, but not between buckets. It is the old trade. |
+| Note after the withdrawal, so that it never waits | A gateway that starts in between gives wrong times. The wait is bounded by 25 s. |
+
+The seeded test plays 300 histories of `put`, `rm`, S3, `restore`, withdrawals, purges and undos. After each step, a running and a new gateway must give exactly the times of one from which nothing is hidden. `mistakes` in `s3_faults.py` runs the trial's two failed rows on real processes.
+
+**What is left.** A withdrawal must not wait for a section without a quorum. If it cannot compare or save in time, it warns, and times are late until `withdraw --again`. Gateways then mend them without a restart. Nobody can compare what 0.5.0 has purged, and gateways of 0.5.0 pass the note over.

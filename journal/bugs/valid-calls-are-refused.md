@@ -12,7 +12,7 @@
 
 **Fix.** A refused path is tried again with the slash, and only `multipart/form-data` is a form. hyper takes 700 headers.
 
-**Test.** `unknown` in `s3_calls.py`. Expected to fail: `testing/known-bugs/s3/valid-calls-are-refused.py`.
+**Test.** `unknown` in `s3_calls.py`.
 
 **Cost.** hyper allocates room for the headers of each request.
 

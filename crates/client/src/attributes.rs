@@ -63,9 +63,20 @@ type Shard = BTreeMap<Id, Row>;
 pub struct DroppedRows {
     rows: BTreeSet<(Id, Row)>,
     bytes: usize,
+    lacks_some: bool,
 }
 
 impl DroppedRows {
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.rows.is_empty()
+    }
+
+    /// Whether a takedown may have hidden some from [`Attributes::dropped_since`].
+    pub fn lacks_some(&self) -> bool {
+        self.lacks_some
+    }
+
     /// The values of those for `link` at `path`.
     pub fn get(&self, path: &str, link: &Link) -> Vec<Bytes> {
         let id = id(path, link);
@@ -255,9 +266,9 @@ impl Attributes {
         if earlier.is_none() {
             return Ok(DroppedRows::default());
         }
-        let ([then, _], _) = self.differing_from(earlier).await?;
+        let ([then, _], is_whole) = self.differing_from(earlier).await?;
         let bytes = then.values().map(|(_, sealed)| sealed.len()).sum();
-        Ok(DroppedRows { rows: then.into_iter().collect(), bytes })
+        Ok(DroppedRows { rows: then.into_iter().collect(), bytes, lacks_some: !is_whole })
     }
 
     /// The rows that only `earlier` has, those that only this tree has, and whether nothing that is taken down

@@ -61,7 +61,7 @@ pub use crate::deny::file::{BadList, Contents, Denial, Denials};
 pub use crate::deny::resolve::{Finding, Resolver, Sparing};
 pub use crate::panics::abort_on_panics;
 pub use crate::proxy::{TrustedProxy, reader};
-pub use crate::s3::{S3Key, S3Settings, note_changes};
+pub use crate::s3::{HiddenChanges, S3Key, S3Settings};
 use crate::shared::Shared;
 use crate::upload::Uploader;
 

@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::TryStreamExt;
 use sectionstore_client::{
-    Attributes, Client, CollectionVersion, Difference, Edit, Error, Grant, Link, Publisher, Reader,
+    Attributes, Client, CollectionVersion, Difference, Edit, Error, Link, Publisher, Reader,
     UnsavedPages, escape, spelling,
 };
 use sectionstore_protocol::names::Head;
@@ -34,8 +34,6 @@ pub enum CollectionChange {
     Restore {
         link: Link,
         path: String,
-        /// The number of its version.
-        number: u64,
         /// Those of that version.
         attributes: Option<Link>,
     },
@@ -130,31 +128,6 @@ impl CollectionChange {
                 Attributes::of(&reader, newest).bring_back(attributes.as_ref(), path, edit).await;
             done.context("not published, as its S3 metadata cannot be read (`cp` brings back the files alone)")?;
         }
-        Ok(())
-    }
-
-    /// Keeps S3's times from moving if a thief's versions are withdrawn next. Those are known by their revoked grant. A
-    /// whole restore may come before the revocation, so it suspects every other grant whose version it undoes.
-    pub(super) async fn note_for_s3(
-        &self,
-        (client, reader, grant): (&Client, &Reader, &Grant),
-        newest: Option<&CollectionVersion>,
-        edit: &mut Edit,
-    ) -> Result<()> {
-        let Some(newest) = newest else { return Ok(()) };
-        let restores = match self {
-            Self::Restore { path, number, .. } => Some((*number, &**path)),
-            _ => None,
-        };
-        let (notices, own) = (client.notices().await?, grant.public());
-        let is_suspect = |version: &CollectionVersion| {
-            let key = version.publisher();
-            let is_undone = matches!(restores, Some((good, "")) if version.number() > good);
-            is_undone && key != own
-                || notices.floor(&notices.steward().revoked, &key.0) == Some(key.0)
-        };
-        let reader = unless_taken_down(client, reader).await?;
-        sectionstore_gateway::note_changes(&reader, (newest, restores), &is_suspect, edit).await;
         Ok(())
     }
 
@@ -450,12 +423,8 @@ mod tests {
         let stamped = cast.grant_for("maps").version_above(&cast.network, 0, None, field.into(), 0);
         let changed = CollectionVersion::new(stamped.context("no version")?.version);
         assert_eq!(changed.link(), &link);
-        let change = CollectionChange::Restore {
-            link: link.clone(),
-            path: String::new(),
-            number: 1,
-            attributes: None,
-        };
+        let change =
+            CollectionChange::Restore { link: link.clone(), path: String::new(), attributes: None };
         let applied = change.apply_to(&reader, Some(&link), None).await?;
         for (newest, is_foreseen) in [(&base, true), (&changed, false)] {
             let versions = (Some(base.head()), Some(newest));

@@ -134,7 +134,7 @@ pub struct Restore {
 impl Restore {
     pub async fn run(self, console: Console) -> Result<()> {
         let Self { from, publishing } = self;
-        let Root::Name(name, Some(number)) = &from.root else {
+        let Root::Name(name, Some(_)) = &from.root else {
             bail!("say which version to go back to, as in NAME@3: `log NAME` lists them")
         };
         let restore = async |client: &Client, publisher: &Publisher| {
@@ -146,7 +146,7 @@ impl Restore {
             let current = client.resolve(&current).await.ok().map(|found| found.link);
             let progress = show_progress("checking");
             publisher.put_back(&client.reader(), &link, current.as_ref(), progress).await?;
-            Ok(CollectionChange::Restore { link, path, number: *number, attributes })
+            Ok(CollectionChange::Restore { link, path, attributes })
         };
         publishing.run(console, name, restore).await
     }

@@ -169,9 +169,6 @@ impl Publishing {
             let mut applied = change.apply_to(&reader, root, last_try.take()).await?;
             change.bring_rows_back((client, &keeping), newest.as_ref(), &mut applied.edit).await?;
             rows.drop_from((client, &keeping), newest.as_ref(), &mut applied).await?;
-            change
-                .note_for_s3((client, &keeping, grant), newest.as_ref(), &mut applied.edit)
-                .await?;
             let Applied { edit, old, found, .. } = &applied;
             if let Some(newest) = newest.as_ref().filter(|newest| !newest.is_changed_by(edit)) {
                 if is_new {

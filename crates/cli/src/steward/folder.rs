@@ -376,6 +376,9 @@ impl Steward {
             }
         }
         self.amend(Change::Takedown, |notice| {
+            if theirs.steward().revision > notice.revision {
+                notice.hidden_changes.clone_from(&theirs.steward().hidden_changes);
+            }
             (notice.revoked, notice.withdrawn) = (revoked.0, withdrawn.0);
             notice.revision = revision;
         })?;

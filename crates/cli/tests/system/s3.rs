@@ -131,6 +131,11 @@ fn a_sync_sends_a_correction_after_rm_put_or_a_partial_restore_has_undone_a_thef
 }
 
 #[test]
+fn a_sync_sends_a_correction_after_several_withdrawals_a_purge_and_a_new_key() -> Result<()> {
+    python("s3_faults.py", "mistakes")
+}
+
+#[test]
 fn rclone_fails_for_a_file_that_cannot_be_read_and_empties_no_folder() -> Result<()> {
     python("s3_faults.py", "lost_file")
 }

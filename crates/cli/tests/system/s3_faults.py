@@ -96,6 +96,46 @@ def cures() -> None:
         undo(box, cure)
 
 
+def mistakes() -> None:
+    def put(name: str, text: str, flags: str = "") -> str:
+        shell(f"printf {text} > file; sectionstore put file --into sample/{name} --no-wait {flags}")
+        return newest()
+
+    def steward(command: str) -> None:
+        shell(f"sectionstore steward {command} --dir $DEV/steward --yes")
+
+    def check_at_a_new_gateway(hidden: str) -> None:
+        until(lambda: status(f"{URLS[1]}/c/sample@{hidden}/") == "451")
+        with gateway("--s3", f"{os.environ['DEV']}/dev.json") as url:
+            same([once(url).head_object(**at(key))["LastModified"] for key in keys], before)
+
+    keys = ["scans/page", "scans/mended"]
+    put("scans/page", "1884")
+    first = ONE.head_object(**at("scans/page"))["LastModified"]
+    until(lambda: time.time() > first.timestamp() + 1)
+    shell("mkdir scans; printf 1885 > scans/page; sectionstore steward grant --dir $DEV/steward --name sample > stolen")
+    mistake = put("scans/mended", "1905")
+    put("scans/mended", "1906")
+    theft = put("spam", "spam", "--grant stolen")
+    before = [ONE.head_object(**at(key))["LastModified"] for key in keys]
+    # Staff withdraw a version of their own, and undo a theft through S3.
+    steward("revoke stolen")
+    steward(f"withdraw sample@{mistake}")
+    ONE.delete_object(**at("spam"))
+    steward("withdraw --written-by stolen")
+    check_at_a_new_gateway(theft)
+    # The version with the note's paths is withdrawn too, when the first can be compared no more.
+    steward("purge 1")
+    noted = newest()
+    put("scans/later", "1907")
+    steward(f"withdraw sample@{noted}")
+    steward("replace-key steward")
+    check_at_a_new_gateway(noted)
+    with gateway("--s3", f"{os.environ['DEV']}/dev.json") as url:
+        shell(f"aws --endpoint-url {url} s3 sync scans s3://sample/scans")
+    same(read("scans/page"), b"1885")
+
+
 def times() -> None:
     def put(text: str) -> None:
         shell(f"printf {text} > a; sectionstore put a --into sample/times --no-wait")

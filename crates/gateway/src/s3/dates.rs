@@ -13,11 +13,11 @@ use std::convert::Infallible;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{BoxFuture, join_all};
 use futures_util::{StreamExt, stream};
 use quick_cache::sync::Cache;
 use sectionstore_client::{
-    Attributes, CollectionVersion, Difference, DroppedRows, Error, Link, Name, Reader,
+    Attributes, Client, CollectionVersion, Difference, DroppedRows, Error, Link, Name, Reader,
 };
 use sectionstore_protocol::{Address, codec};
 use tokio::sync::Mutex;
@@ -27,15 +27,15 @@ use unicode_normalization::UnicodeNormalization;
 
 use super::deletions;
 use super::marks::{Batches, MOST_MARKS, Marks};
-use super::noted::{self, Noted};
+use super::noted::{self, HiddenChanges, Noted};
 use super::object::Record;
 
 const NAMES: usize = 1024;
 /// A version with more differences counts as a change of every file.
-const MOST_DIFFERENCES: u64 = 16 * MOST_MARKS as u64;
+pub(super) const MOST_DIFFERENCES: u64 = 16 * MOST_MARKS as u64;
 /// So does one that brings the rows which `restore` has replaced over this.
 const MOST_DROPPED_BYTES: usize = 32 << 20;
-const VERSIONS_AT_ONCE: usize = 32;
+pub(super) const VERSIONS_AT_ONCE: usize = 32;
 /// What cannot be read for so long counts as changed, so that old damage does not close a bucket.
 const PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_AFTER: Duration = Duration::from_secs(2);
@@ -49,6 +49,8 @@ pub(super) struct Dates {
     /// `restore` can give a file an older row and leave its bytes. It keeps the later time, as it may have had
     /// other bytes between the two.
     pub dropped: DroppedRows,
+    /// The times in such rows that are known only by a note.
+    noted_rows: HashMap<noted::Id, u64>,
     /// The latest time of the versions that are known only by a note. They may have had any path that is gone.
     unread: u64,
 }
@@ -59,9 +61,15 @@ pub(super) fn next_second(time: u64) -> u64 {
 }
 
 /// The top, each folder on the way to `path`, and `path`.
-fn way_to(path: &str) -> impl Iterator<Item = &str> {
+pub(super) fn way_to(path: &str) -> impl Iterator<Item = &str> {
     let ends = path.match_indices('/').map(|(end, _)| end);
     [0].into_iter().chain(ends).chain([path.len()]).map(|end| &path[..end])
+}
+
+/// The latest time in the dropped `rows` for `link` at `path`.
+pub(super) fn latest_dropped(rows: &DroppedRows, path: &str, link: &Link) -> Option<u64> {
+    let rows = rows.get(path, link).into_iter();
+    rows.filter_map(|row| Some(codec::decode::<Record>(&row).ok()?.time)).max()
 }
 
 impl Dates {
@@ -73,9 +81,11 @@ impl Dates {
         link: &Link,
         row: Option<u64>,
     ) -> Option<u64> {
-        let dropped = self.dropped.get(path, link).into_iter();
-        let dropped = dropped.filter_map(|row| Some(codec::decode::<Record>(&row).ok()?.time));
-        let (row, path) = (row.max(dropped.max()), String::from_iter(path.nfc()));
+        let mut row = row.max(latest_dropped(&self.dropped, path, link));
+        if !self.noted_rows.is_empty() {
+            row = row.max(self.noted_rows.get(&noted::id(path, link)).copied());
+        }
+        let path = String::from_iter(path.nfc());
         let changes = way_to(&path).filter_map(|at| Some((at, self.marks.get(at)?.change?)));
         match (changes.max_by_key(|(_, (number, time, _))| (*number, *time)), row) {
             (Some((_, (_, time, _))), None) => Some(time),
@@ -183,7 +193,7 @@ impl Dates {
 }
 
 /// A version's differences, each with the time in the row of what was there, and the rows that it has dropped.
-type Changes = (Vec<(Difference, Option<u64>)>, DroppedRows);
+pub(super) type Changes = (Vec<(Difference, Option<u64>)>, DroppedRows);
 
 fn everything(version: &CollectionVersion) -> Changes {
     let top = Difference { path: String::new(), old: None, new: Some(version.link().clone()) };
@@ -191,7 +201,10 @@ fn everything(version: &CollectionVersion) -> Changes {
 }
 
 /// The [`Dates`] of each name.
-pub(super) struct Calendar(Cache<Name, Arc<Mutex<Known>>>);
+pub(super) struct Calendar(Cache<Name, Arc<Mutex<Known>>>, Arc<NewestNote>);
+
+/// Gives the field of the steward's newest notice that leads to the [`HiddenChanges`].
+type NewestNote = dyn Fn() -> BoxFuture<'static, Vec<u8>> + Send + Sync;
 
 #[derive(Default)]
 struct Known {
@@ -199,11 +212,24 @@ struct Known {
     dates: [Option<(Address, Arc<Dates>)>; 2],
     /// If something could not be read.
     redo_at: Option<Instant>,
+    /// The steward's note when something was first found hidden. A later note may know more.
+    note: Option<Vec<u8>>,
 }
 
 impl Calendar {
-    pub fn new() -> Self {
-        Self(Cache::new(NAMES))
+    pub fn new(note: impl Fn() -> BoxFuture<'static, Vec<u8>> + Send + Sync + 'static) -> Self {
+        Self(Cache::new(NAMES), Arc::new(note))
+    }
+
+    /// One that goes by the notices which `client` has heard.
+    pub fn following(client: &Client) -> Self {
+        let client = client.clone();
+        Self::new(move || {
+            let client = client.clone();
+            Box::pin(async move {
+                client.notices().await.unwrap_or_default().steward().hidden_changes.clone()
+            })
+        })
     }
 
     /// The work goes on if the asker gives up, as a long history can take longer than one request may.
@@ -213,17 +239,21 @@ impl Calendar {
         let Ok(shared) =
             self.0.get_or_insert_with(version.name(), || Ok::<_, Infallible>(Arc::default()));
         let (mut known, reader) = (shared.clone().lock_owned().await, reader.clone());
+        let note = self.1.clone();
+        if known.note.is_some() && known.note != Some(note().await) {
+            *known = Known::default();
+        }
         if let Some(dates) = known.up_to(last) {
             if known.redo_at.take_if(|at| *at <= Instant::now()).is_some() {
                 tokio::spawn(async move {
                     let mut anew = Known::default();
-                    anew.extend(&reader, last).await;
+                    anew.extend((&reader, &*note), last).await;
                     *shared.lock().await = anew;
                 });
             }
             return dates;
         }
-        let work = tokio::spawn(async move { known.extend(&reader, last).await });
+        let work = tokio::spawn(async move { known.extend((&reader, &*note), last).await });
         match work.await {
             Ok(dates) => dates,
             Err(cause) if cause.is_panic() => std::panic::resume_unwind(cause.into_panic()),
@@ -238,31 +268,42 @@ impl Known {
         self.dates.iter().flatten().find(|(own, _)| *own == last).map(|(_, dates)| dates.clone())
     }
 
-    async fn extend(&mut self, reader: &Reader, last: Address) -> Arc<Dates> {
+    async fn extend(
+        &mut self,
+        (reader, note): (&Reader, &NewestNote),
+        last: Address,
+    ) -> Arc<Dates> {
         let mut steps = Vec::new();
         let start = self.go_back(reader, last, &mut steps).await;
         let mut dates = self.unless_unread(start).unwrap_or_default();
-        // Notes are looked for only once something is hidden.
-        let (mut unsearched, mut noted, mut unread) =
-            (Some(steps.clone()), HashMap::new(), Vec::new());
+        // The note is read only once something is hidden.
+        let (mut noted, mut unread) = (None, Vec::new());
         let compare = |(previous, version): Step| async move {
-            (patiently(|| changes(reader, previous.as_ref(), &version)).await, previous, version)
+            let compare = || changes(reader, previous.as_ref(), &version, MOST_MARKS as u64);
+            (patiently(compare).await, previous, version)
         };
         let mut compared =
             stream::iter(steps.into_iter().rev()).map(compare).buffered(VERSIONS_AT_ONCE);
         while let Some((mut changes, previous, version)) = compared.next().await {
-            if let (Err(Error::TooDifferent(_)), Some(before)) = (&changes, &previous) {
-                changes =
-                    dates.note_many(reader, before, &version).await.map(|()| Changes::default());
+            let is_large = matches!(changes, Err(Error::TooDifferent(_)));
+            if noted.is_none() && (is_large || is_hidden(&changes)) {
+                noted = Some(self.noted(reader, note().await, version.name()).await);
             }
-            if let Some(before) = previous.filter(|_| is_hidden(&changes)) {
-                if let Some(steps) = unsearched.take() {
-                    noted = notes(reader, steps).await;
-                }
-                if let Some(Noted { by, changes: known }) = noted.remove(&before.number()) {
+            let own = noted.as_mut().and_then(|all| all.remove(&version.address()));
+            match (own, &previous) {
+                (Some(Noted { by, changes: known, dropped }), Some(before)) => {
                     changes = Ok((known, changes.map(|it| it.1).unwrap_or_default()));
+                    for (id, time) in dropped {
+                        let latest = dates.noted_rows.entry(id).or_default();
+                        *latest = time.max(*latest);
+                    }
                     unread.push((by, before.time_ms()));
                 }
+                (None, Some(before)) if is_large => {
+                    let many = dates.note_many(reader, before, &version).await;
+                    changes = many.map(|()| Changes::default());
+                }
+                _ => {}
             }
             let changes = self.unless_unread(changes).unwrap_or_else(|| everything(&version));
             dates.note(reader, &version, changes).await;
@@ -270,9 +311,25 @@ impl Known {
             let due = unread.extract_if(.., |(by, _)| *by <= version.number());
             dates.unread = due.map(|(_, time)| time).fold(dates.unread, u64::max);
         }
+        // That version may be one of S3's, after the last of these.
+        dates.unread = unread.iter().map(|(_, time)| *time).fold(dates.unread, u64::max);
         let dates = Arc::new(dates);
         self.dates = [Some((last, dates.clone())), self.dates[0].take()];
         dates
+    }
+
+    /// What the steward's `note` has of `name`.
+    async fn noted(
+        &mut self,
+        reader: &Reader,
+        note: Vec<u8>,
+        name: &Name,
+    ) -> HashMap<Address, Noted> {
+        let read =
+            || async { HiddenChanges::read(reader, &note).await?.replay(reader, name).await };
+        let read = patiently(read).await;
+        self.note.get_or_insert(note);
+        self.unless_unread(read).unwrap_or_default()
     }
 
     /// Gathers the undated versions from `last` back to one whose dates are known, and gives those dates.
@@ -319,38 +376,45 @@ impl Known {
 }
 
 /// The version before an undated one, and that one.
-type Step = (Option<CollectionVersion>, CollectionVersion);
+pub(super) type Step = (Option<CollectionVersion>, CollectionVersion);
 
-/// Whether a takedown hides what has changed in some folder.
-fn is_hidden(changes: &Result<Changes, Error>) -> bool {
+/// The undated versions up to `newest`, back to the first or to one whose record is taken down.
+pub(super) async fn undated(
+    reader: &Reader,
+    newest: &CollectionVersion,
+) -> Result<Vec<Step>, Error> {
+    let mut steps = Vec::new();
+    let Some(last) = newest.last_undated() else { return Ok(steps) };
+    match Known::default().go_back(reader, last, &mut steps).await {
+        Err(cause) if may_pass(&cause) => Err(cause),
+        _ => Ok(steps),
+    }
+}
+
+/// Whether a takedown hides what has changed in some folder, or a row that was dropped.
+pub(super) fn is_hidden(changes: &Result<Changes, Error>) -> bool {
     let is_whole = |it: &Difference| {
         matches!((&it.old, &it.new), (Some(Link::Folder(_)), Some(Link::Folder(_))))
     };
     match changes {
-        Ok((changes, _)) => changes.iter().any(|(difference, _)| is_whole(difference)),
+        Ok((changes, dropped)) => {
+            dropped.lacks_some() || changes.iter().any(|(difference, _)| is_whole(difference))
+        }
         Err(cause) => matches!(cause, Error::TakenDown(_)),
     }
 }
 
-/// What `steps` have noted, by the number of the version before each change. A later note stands.
-async fn notes(reader: &Reader, steps: Vec<Step>) -> HashMap<u64, Noted> {
-    let read = |(previous, version): Step| async move {
-        let previous = previous?;
-        patiently(|| noted::read(reader, &previous, &version)).await.ok()
-    };
-    let all = stream::iter(steps.into_iter().rev()).map(read).buffered(VERSIONS_AT_ONCE);
-    all.collect::<Vec<_>>().await.into_iter().flatten().flatten().collect()
-}
-
-async fn changes(
+/// What `version` has changed. It fails at more than the `most` differences.
+pub(super) async fn changes(
     reader: &Reader,
     previous: Option<&CollectionVersion>,
     version: &CollectionVersion,
+    most: u64,
 ) -> Result<Changes, Error> {
     let Some(before) = previous else { return Ok(everything(version)) };
     let (found, all) = mpsc::channel();
     let note = |it| drop(found.send(it));
-    reader.diff_past_takedowns(before.link(), version.link(), MOST_MARKS as u64, &note).await?;
+    reader.diff_past_takedowns(before.link(), version.link(), most, &note).await?;
     let all = Vec::from_iter(all.try_iter());
     Ok((
         with_rows(reader, before, version.time_ms(), all).await?,
@@ -359,7 +423,7 @@ async fn changes(
 }
 
 /// Gives each of the `differences` that a version with this `time` has made the time in the row of what was there.
-pub(super) async fn with_rows(
+async fn with_rows(
     reader: &Reader,
     before: &CollectionVersion,
     time: u64,
@@ -396,7 +460,7 @@ async fn dropped_rows(
     Attributes::of(reader, Some(version)).dropped_since(before.attributes()).await
 }
 
-fn may_pass(cause: &Error) -> bool {
+pub(super) fn may_pass(cause: &Error) -> bool {
     use Error::{Closed, Flawed, Foreign, TakenDown, TooDifferent};
     !matches!(cause, TakenDown(_) | Flawed(..) | TooDifferent(_) | Foreign | Closed)
 }

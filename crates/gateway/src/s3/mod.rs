@@ -57,7 +57,7 @@ use tokio::time::timeout;
 
 use self::commit::Writer;
 use self::dates::Calendar;
-pub use self::noted::note_changes;
+pub use self::noted::HiddenChanges;
 use self::refusal::{Answer, Refusal, refuse};
 use self::wire::{MOST_XML_BYTES, Wire};
 use crate::admission::Visit;
@@ -171,7 +171,7 @@ pub(crate) fn add(
     if shared.read_ahead.is_some() {
         reader = reader.with_decoded_pages(DECODED_PAGES);
     }
-    let (mut accounts, calendar) = (HashMap::new(), Arc::new(Calendar::new()));
+    let (mut accounts, calendar) = (HashMap::new(), Arc::new(Calendar::following(client)));
     for S3Key { access_key, secret_key, grants } in keys {
         let writers = grants
             .into_iter()

@@ -1,252 +1,250 @@
-//! What an edit notes of earlier versions that may be withdrawn next.
+//! What the steward notes of the changes that a withdrawal hides.
 //!
 //! [Dates](super::dates) come from comparing each version with the one before it, and a comparison that a takedown
-//! prevents would count as a change of every file. So the edit that follows a thief makes those comparisons while it can,
-//! and gives its version a row with their results. The row has only hashes of that version's own paths and links, and so
-//! tells no name of the thief's, and none once a folder's pages are taken down.
+//! prevents would count as a change of every file. The steward's key can still make it. So a withdrawal saves the
+//! results in a file, which its notice names, and gateways replay those.
+//!
+//! The file has only hashes of paths with their links in a version that stays readable. So it tells no name that is
+//! withdrawn, nor one that a later withdrawal hides. That withdrawal therefore writes the file anew.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::pin::pin;
-use std::sync::mpsc;
-use std::time::Duration;
 
-use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use sectionstore_client::{
-    Attributes, CollectionVersion, Difference, Edit, Error, Link, Reader, spelling,
+    CollectionVersion, Difference, DroppedRows, Edit, Error, Flaw, Link, Name, Reader, spelling,
 };
 use sectionstore_protocol::{Address, Hash, codec};
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
 
-use super::dates::with_rows;
-use super::object::now;
+use super::dates::{self, MOST_DIFFERENCES, VERSIONS_AT_ONCE, is_hidden, may_pass};
 
-/// Beside [`Attributes::NO_FILE`].
-const ROW: &str = "changes";
-/// Earlier comparisons are left out. The row must fit a shard.
-const MOST_VERSIONS: usize = 1000;
-const MOST_IDS: usize = 4000;
-const MOST_DIFFERENCES: u64 = 100_000;
-const VERSIONS_AT_ONCE: usize = 16;
-/// For reading the versions' records, again for comparing them, and for adding the row. What cannot be read must not stop the cure.
-const WITHIN: Duration = Duration::from_secs(10);
+/// How the file begins. The digit is its format.
+const MARK: &[u8] = b"sstimes1\n";
 
-type Id = [u8; 16];
-/// The paths that one version has changed, each with the time in the row of what was there.
-type Changed<P> = BTreeMap<P, Option<u64>>;
+/// Stands for a path and the link at it.
+pub(super) type Id = [u8; 16];
 
-/// This is a stored format: see `docs/rescue.md`.
-#[derive(Serialize, Deserialize)]
-struct Row {
-    /// The version before the row's own. Later versions pass the row on, and this tells them from that one.
-    last: Address,
-    /// By a version's number, what the next has changed. Paths that the row's own version lacks are left out.
-    steps: BTreeMap<u64, Changed<Id>>,
-    /// The folders on the way to those.
+/// The changes that takedowns hide, in all names. This is a stored format: see `docs/rescue.md`.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct HiddenChanges(BTreeMap<Name, Note>);
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Note {
+    /// The version whose links the ids have. Paths that it lacks are left out, as whatever brings them back dates them.
+    by: Address,
+    /// By the version that has made the changes.
+    steps: BTreeMap<Address, Step>,
+    /// The folders on the way to the changed paths.
     above: BTreeSet<Id>,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Step {
+    /// Each with the time in the row of what was there, and whether the version has removed it.
+    changed: BTreeMap<Id, (Option<u64>, bool)>,
+    /// The times in the rows that the version has dropped.
+    dropped: BTreeMap<Id, u64>,
 }
 
 /// A version's changes as a note has them.
 pub(super) struct Noted {
-    /// The number of the version with the note, whose links these have.
+    /// The number of the version whose links these have.
     pub by: u64,
     pub changes: Vec<(Difference, Option<u64>)>,
+    pub dropped: BTreeMap<Id, u64>,
 }
 
-fn id(path: &str, link: &Link) -> Id {
+pub(super) fn id(path: &str, link: &Link) -> Id {
     let hash = Hash::of("changed", &(spelling::canonical(path), link)).0;
     *hash.first_chunk().expect("a hash is longer")
 }
 
-/// Adds the note to an `edit` that follows `newest`, if that version `is_suspect`. For an edit that `restores` a path
-/// from the version with some number, any later one may be. It notes what it can read, and never fails the edit.
-pub async fn note_changes(
-    reader: &Reader,
-    (newest, restores): (&CollectionVersion, Option<(u64, &str)>),
-    is_suspect: &(dyn Fn(&CollectionVersion) -> bool + Sync),
-    edit: &mut Edit,
-) {
-    if edit.link() == newest.link() || restores.is_none() && !is_suspect(newest) {
-        return;
+impl HiddenChanges {
+    /// Reads the file whose link is in the `field` of a steward's notice. An empty field names none.
+    pub async fn read(reader: &Reader, field: &[u8]) -> Result<Self, Error> {
+        let Ok(Link::File(file)) = codec::decode(field) else { return Ok(Self::default()) };
+        let bytes = reader.read(&file, 0..file.bytes()).try_collect::<Vec<_>>().await?.concat();
+        let read = bytes.strip_prefix(MARK).and_then(|rest| codec::decode(rest).ok());
+        let top = Link::File(file).top().first().copied();
+        read.ok_or(top.map_or(Error::Foreign, |top| Error::Flawed(top, Flaw::Malformed)))
     }
-    let good = restores.map_or(newest.number() - 1, |(number, _)| number);
-    let versions = suspects(reader, (newest, good), is_suspect).await;
-    if versions.is_empty() {
-        return;
+
+    /// That file's bytes. None if nothing is hidden.
+    pub fn to_file(&self) -> Option<Vec<u8>> {
+        (!self.0.is_empty()).then(|| [MARK, &codec::encode(self)].concat())
     }
-    let (steps, above) = Default::default();
-    let mut row = Row { last: newest.address(), steps, above };
-    timeout(WITHIN, row.fill(reader, (&versions, restores), edit)).await.ok();
 
-    let had = edit.attributes_after(Some(newest)).cloned();
-    let mut attributes = Attributes::in_tree(&edit.reader(), had.clone());
-    attributes.set(ROW, &Attributes::NO_FILE, Some(&codec::encode(&row)));
-    if !matches!(timeout(WITHIN, attributes.attach_to(edit)).await, Ok(Ok(()))) {
-        edit.set_attributes(had);
+    /// Takes the names that `later` has noted anew.
+    pub fn update(&mut self, later: Self) {
+        self.0.extend(later.0);
+        self.0.retain(|_, note| !note.steps.is_empty());
     }
-}
 
-/// The versions from `newest` back to `good`, and on to the one before the first suspect. None if no suspect follows `good`.
-async fn suspects(
-    reader: &Reader,
-    (newest, good): (&CollectionVersion, u64),
-    is_suspect: &(dyn Fn(&CollectionVersion) -> bool + Sync),
-) -> Vec<CollectionVersion> {
-    let mut log = pin!(reader.log(newest.clone(), MOST_VERSIONS + 1).take_until(sleep(WITHIN)));
-    let (mut versions, mut has_any) = (Vec::new(), false);
-    while let Some(Ok(version)) = log.next().await
-        && (has_any || version.number() > good)
-    {
-        has_any |= is_suspect(&version);
-        versions.push(version);
-    }
-    let last = versions.iter().rposition(|it| it.number() > good || is_suspect(it));
-    versions.truncate(last.filter(|_| has_any).map_or(0, |at| at + 2));
-    versions
-}
-
-/// S3's versions are never compared, as their rows have the times.
-fn is_dated(version: &CollectionVersion) -> bool {
-    version.last_undated() != Some(version.address())
-}
-
-/// Compares each of `versions` that is `wanted` with the next in that list. Gives where it lies, and what it has changed.
-fn compare_all<'a>(
-    reader: &'a Reader,
-    versions: &'a [CollectionVersion],
-    wanted: impl Fn(&CollectionVersion) -> bool,
-) -> BoxStream<'a, (usize, Result<Changed<String>, Error>)> {
-    let places = Vec::from_iter((0..versions.len() - 1).filter(|at| wanted(&versions[*at])));
-    let one = move |at: usize| async move {
-        let version = &versions[at];
-        (at, compare(reader, &versions[at + 1], (version.link(), version.time_ms())).await)
-    };
-    stream::iter(places).map(one).buffered(VERSIONS_AT_ONCE).boxed()
-}
-
-/// What `edit` changes of the first of `versions`. A restore also changes all whose row it takes away.
-async fn own_changes(
-    reader: &Reader,
-    (versions, restores): (&[CollectionVersion], Option<(u64, &str)>),
-    edit: &Edit,
-) -> Option<Changed<String>> {
-    let mut all = compare(&edit.reader(), &versions[0], (edit.link(), now())).await.ok()?;
-    let Some((good, part)) = restores else { return Some(all) };
-    versions.last().filter(|it| it.number() <= good)?;
-    let mut compared = compare_all(reader, versions, |it| it.number() > good && is_dated(it));
-    while let Some((at, changed)) = compared.next().await {
-        for path in changed.ok()?.keys().filter_map(|path| overlap(path, part)) {
-            let time = all.entry(path.to_owned()).or_default();
-            *time = (*time).max(Some(versions[at].time_ms()));
+    /// Notes anew the comparisons up to one name's `newest` version that readers cannot make `afterwards`. What the
+    /// `steward` cannot compare either, as it is purged, is carried over from these.
+    pub async fn note(
+        &self,
+        (steward, afterwards): (&Reader, &Reader),
+        newest: &CollectionVersion,
+    ) -> Result<Self, Error> {
+        let mut note =
+            Note { by: newest.address(), steps: BTreeMap::new(), above: BTreeSet::new() };
+        // It keeps the pages that many paths share.
+        let tree = &Edit::new(afterwards, Some(newest.link()));
+        let mut earlier = for_good(self.replay(steward, newest.name()).await)?.unwrap_or_default();
+        let compare = |(before, version): dates::Step| async move {
+            let by = |reader| dates::changes(reader, before.as_ref(), &version, MOST_DIFFERENCES);
+            let own = if is_hidden(&passing(by(afterwards).await)?) {
+                Some(passing(by(steward).await)?)
+            } else {
+                None
+            };
+            Ok::<_, Error>((version.address(), own))
+        };
+        let steps = dates::undated(steward, newest).await?;
+        let mut compared = stream::iter(steps).map(compare).buffered(VERSIONS_AT_ONCE);
+        let mut dropped = Vec::new();
+        while let Some((version, own)) = compared.try_next().await? {
+            let Some(own) = own else { continue };
+            let step = match (is_hidden(&own), own, earlier.remove(&version)) {
+                (false, Ok((changes, rows)), _) => {
+                    dropped.extend((!rows.is_empty()).then_some((version, rows)));
+                    Step { changed: note.ids(tree, changes).await?, ..Step::default() }
+                }
+                (.., Some(Noted { changes, dropped, .. })) => {
+                    Step { changed: note.ids(tree, changes).await?, dropped }
+                }
+                _ => continue,
+            };
+            note.steps.insert(version, step);
         }
+        note.add_dropped(afterwards, newest.link(), &dropped).await?;
+        Ok(Self([(newest.name().clone(), note)].into()))
     }
-    Some(all)
+
+    /// What is noted of `name`, by the version that has made the changes.
+    pub(super) async fn replay(
+        &self,
+        reader: &Reader,
+        name: &Name,
+    ) -> Result<HashMap<Address, Noted>, Error> {
+        let Some(note) = self.0.get(name) else { return Ok(HashMap::new()) };
+        let version = reader.version(note.by).await?;
+        let found = note.paths(reader, version.link()).await?;
+        let change = |(id, (time, is_removed)): (&Id, &(Option<u64>, bool))| {
+            let (path, link) = found.get(id)?.clone();
+            let new = (!is_removed).then(|| link.clone());
+            Some((Difference { path, old: Some(link), new }, *time))
+        };
+        let step = |(address, Step { changed, dropped }): (&Address, &Step)| {
+            let changes = changed.iter().filter_map(change).collect();
+            (*address, Noted { by: version.number(), changes, dropped: dropped.clone() })
+        };
+        Ok(note.steps.iter().map(step).collect())
+    }
 }
 
-/// The inner of two paths, if one lies within the other.
-fn overlap<'a>(one: &'a str, other: &'a str) -> Option<&'a str> {
-    let names =
-        |path: &'a str| path.split('/').filter(|it| !it.is_empty()).map(spelling::canonical);
-    let agrees = names(one).zip(names(other)).all(|(one, other)| one == other);
-    agrees.then_some(if names(one).count() < names(other).count() { other } else { one })
+/// Fails only with an error that may pass.
+fn passing<T>(result: Result<T, Error>) -> Result<Result<T, Error>, Error> {
+    match result {
+        Err(cause) if may_pass(&cause) => Err(cause),
+        result => Ok(result),
+    }
 }
 
-/// What a version with this `link` and `time` has changed of the one `before`.
-async fn compare(
-    reader: &Reader,
-    before: &CollectionVersion,
-    (link, time): (&Link, u64),
-) -> Result<Changed<String>, Error> {
-    let (found, all) = mpsc::channel();
-    reader.diff(before.link(), link, MOST_DIFFERENCES, &|it| drop(found.send(it))).await?;
-    let all = Vec::from_iter(all.try_iter());
-    let changes = with_rows(reader, before, time, all).await?;
-    Ok(changes.into_iter().map(|(difference, row)| (difference.path, row)).collect())
+/// The same, and gives None for any other error.
+fn for_good<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
+    passing(result).map(Result::ok)
 }
 
-impl Row {
-    /// Adds as many steps as can be read and fit, the latest first.
-    async fn fill(
+impl Note {
+    /// The ids of those `changes` whose paths are in `tree`. A folder that is hidden there stands for all in it.
+    async fn ids(
+        &mut self,
+        tree: &Edit,
+        changes: Vec<(Difference, Option<u64>)>,
+    ) -> Result<BTreeMap<Id, (Option<u64>, bool)>, Error> {
+        let mut ids = BTreeMap::new();
+        'changes: for (Difference { path, new, .. }, time) in changes {
+            let (mut way, mut is_removed) = (Vec::new(), new.is_none());
+            for at in dates::way_to(&path) {
+                match for_good(tree.get(at).await)? {
+                    Some(Some(link)) => way.push(id(at, &link)),
+                    Some(None) => continue 'changes,
+                    None => {
+                        is_removed = false;
+                        break;
+                    }
+                }
+            }
+            way.dedup();
+            let Some(last) = way.pop() else { continue };
+            let noted: &mut (Option<u64>, bool) = ids.entry(last).or_insert((time, is_removed));
+            *noted = (noted.0.max(time), noted.1 && is_removed);
+            self.above.extend(way);
+        }
+        Ok(ids)
+    }
+
+    /// Gives each step the times in its `dropped` rows. A row is found only by its path, so this lists all under `top`.
+    async fn add_dropped(
         &mut self,
         reader: &Reader,
-        (versions, restores): (&[CollectionVersion], Option<(u64, &str)>),
-        edit: &Edit,
-    ) {
-        // It keeps the pages that many paths share, which the edit must not count among those that it has opened.
-        let own = &Edit::new(&edit.reader(), Some(edit.link()));
-        if let Some(changed) = own_changes(reader, (versions, restores), edit).await {
-            self.add(own, versions[0].number(), changed).await.ok();
-        }
-        let mut compared = compare_all(reader, versions, |it| !is_dated(it));
-        while let Some((at, changed)) = compared.next().await {
-            if let Ok(changed) = changed {
-                self.add(own, versions[at + 1].number(), changed).await.ok();
+        top: &Link,
+        dropped: &[(Address, DroppedRows)],
+    ) -> Result<(), Error> {
+        let steps = &mut self.steps;
+        let visit = |path: &str, link: &Link| {
+            for (version, rows) in dropped {
+                let time = dates::latest_dropped(rows, path, link);
+                steps
+                    .entry(*version)
+                    .or_default()
+                    .dropped
+                    .extend(time.map(|it| (id(path, link), it)));
             }
-        }
+            !dropped.is_empty()
+        };
+        walk(reader, top, true, visit).await
     }
 
-    /// Adds all that has `changed` after the version with this `number`, or nothing. `own` has the row's version.
-    async fn add(
-        &mut self,
-        own: &Edit,
-        number: u64,
-        changed: Changed<String>,
-    ) -> Result<(), Error> {
-        let (mut ids, mut above) = (Changed::new(), BTreeSet::new());
-        let used = self.above.len() + self.steps.values().map(BTreeMap::len).sum::<usize>();
-        for (path, time) in changed {
-            let Some(link) = own.get(&path).await? else { continue };
-            ids.insert(id(&path, &link), time);
-            for folder in path.match_indices('/').map(|(end, _)| &path[..end]) {
-                let folder = own.get(folder).await?.map(|link| id(folder, &link));
-                above.extend(folder.filter(|it| !self.above.contains(it)));
-            }
-            if used + ids.len() + above.len() > MOST_IDS {
-                return Err(Error::TooDifferent(MOST_IDS as u64));
-            }
-        }
-        self.steps.insert(number, ids);
-        self.above.extend(above);
-        Ok(())
+    /// Finds the changed paths under `top`.
+    async fn paths(
+        &self,
+        reader: &Reader,
+        top: &Link,
+    ) -> Result<HashMap<Id, (String, Link)>, Error> {
+        let wanted = BTreeSet::from_iter(self.steps.values().flat_map(|it| it.changed.keys()));
+        let mut found = HashMap::new();
+        let visit = |path: &str, link: &Link| {
+            let id = id(path, link);
+            found.extend(wanted.contains(&id).then(|| (id, (path.to_owned(), link.clone()))));
+            self.above.contains(&id)
+        };
+        walk(reader, top, false, visit).await?;
+        Ok(found)
     }
 }
 
-/// What `version`, which follows `previous`, has noted: by a version's number, the changes of the next. It fails if
-/// `version` is taken down itself, as its note may be a thief's.
-pub(super) async fn read(
+/// Shows `visit` the `top`, and all in each folder for which it says so. One that is hidden fails it, unless it `skips`.
+async fn walk(
     reader: &Reader,
-    previous: &CollectionVersion,
-    version: &CollectionVersion,
-) -> Result<Vec<(u64, Noted)>, Error> {
-    let row = Attributes::of(reader, Some(version)).get(ROW, &Attributes::NO_FILE).await?;
-    let row = row.and_then(|row| codec::decode::<Row>(&row).ok());
-    let Some(mut row) = row.filter(|row| row.last == previous.address()) else {
-        return Ok(Vec::new());
-    };
-    let wanted = BTreeSet::from_iter(row.steps.values().flat_map(BTreeMap::keys));
-    let top = (String::new(), version.link().clone());
-    let (mut found, mut left) = (HashMap::from([(id("", &top.1), top.clone())]), vec![top]);
+    top: &Link,
+    skips: bool,
+    mut visit: impl FnMut(&str, &Link) -> bool,
+) -> Result<(), Error> {
+    let mut left = Vec::from_iter(visit("", top).then(|| (String::new(), top.clone())));
     while let Some((start, link)) = left.pop() {
         let Link::Folder(folder) = link else { continue };
         let mut entries = reader.list(&folder);
-        while let Some(entry) = entries.try_next().await? {
+        while let Some(entry) = entries.next().await {
+            let entry = match passing(entry)? {
+                Err(_) if skips => break,
+                entry => entry?,
+            };
             let path = format!("{start}{}", entry.name);
-            let id = id(&path, &entry.link);
-            if row.above.remove(&id) {
-                left.push((format!("{path}/"), entry.link.clone()));
-            }
-            if wanted.contains(&id) {
-                found.insert(id, (path, entry.link));
-            }
+            left.extend(visit(&path, &entry.link).then(|| (format!("{path}/"), entry.link)));
         }
     }
-    let change = |(id, time): (&Id, &Option<u64>)| {
-        let (path, link) = found.get(id)?.clone();
-        Some((Difference { path, old: Some(link.clone()), new: Some(link) }, *time))
-    };
-    let step = |(number, ids): (&u64, &Changed<Id>)| {
-        (*number, Noted { by: version.number(), changes: ids.iter().filter_map(change).collect() })
-    };
-    Ok(row.steps.iter().map(step).collect())
+    Ok(())
 }

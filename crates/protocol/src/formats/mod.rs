@@ -132,6 +132,7 @@ fn notices(cast: &Cast, section: &Section) -> Notices {
         abroad: List::default(),
         put_via: String::new(),
         revision: 0,
+        hidden_changes: Vec::new(),
     };
     notices
         .amend_steward_by(network, &steward, crate::notice::Step::Minor, |notice| {

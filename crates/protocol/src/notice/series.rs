@@ -156,6 +156,8 @@ pub struct StewardNotice {
     /// How often the steward's own record of withdrawals and spared links has changed. The lists do not show every
     /// such change, so only this tells an old copy of that record from the newest.
     pub revision: u64,
+    /// The encoded link of a file that tells S3's gateways what the withdrawn versions have changed, or nothing.
+    pub hidden_changes: Vec<u8>,
 }
 
 impl StewardNotice {

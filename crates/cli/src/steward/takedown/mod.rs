@@ -11,6 +11,7 @@ mod related;
 mod savers;
 mod search;
 mod spares;
+mod times;
 pub mod undelivered;
 mod unpurge;
 mod withdraw;

@@ -126,7 +126,7 @@ async fn withdraw(
     withdrawn: &BTreeSet<Address>,
 ) -> Result<()> {
     let (list, pieces) = List::new(withdrawn.iter().map(|chunk| chunk.0));
-    withdrawals.sign(&mut steward, list)?;
+    withdrawals.sign(&mut steward, list, None)?;
     steward.notices.add_pieces(&pieces);
     let (signed, record) = (steward.notices.brief(), || withdrawals.save(&args.common.folder.dir));
     let delivered = store_and_deliver(client, steward, Notices::clone, record).await?;

@@ -22,7 +22,7 @@ use super::list::list;
 use super::refusal::ensure_refused;
 use super::related::Related;
 use super::withdrawals::{LOST, Withdrawal, Withdrawals};
-use super::{candidates, spares};
+use super::{candidates, spares, times};
 use crate::console::{self, Console, count, note, program};
 use crate::steward::announce::{Delivered, store_and_deliver};
 use crate::steward::folder::Steward;
@@ -179,7 +179,15 @@ impl Withdraw {
 
         let (list, pieces) = List::new(after.iter().map(|chunk| chunk.0));
         withdrawals.revision = withdrawals.revision.max(theirs.steward().revision);
-        withdrawals.sign(&mut steward, list)?;
+        // Files alone hide nothing that a comparison of versions reads.
+        let is_file = |at: &usize| matches!(withdrawals.all[*at].place, Some((.., Link::File(_))));
+        let hidden = if new.is_empty() || !new.iter().all(is_file) {
+            let (folder, chunks) = ((&steward, &withdrawals), (&takedowns, &after));
+            Some(times::note_hidden(client, folder, chunks, self.action.again).await)
+        } else {
+            None
+        };
+        withdrawals.sign(&mut steward, list, hidden)?;
         steward.notices.add_pieces(&pieces);
         for at in (0..withdrawals.all.len()).filter(|at| self.action.again || new.contains(at)) {
             withdrawals.all[at].signed_at = Some(SystemTime::now());

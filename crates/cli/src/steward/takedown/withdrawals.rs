@@ -95,11 +95,21 @@ impl Withdrawals {
         }
     }
 
-    /// Signs the steward's notice that makes this record the newest, with the chunks that are `withdrawn`.
-    pub fn sign(&mut self, steward: &mut Steward, withdrawn: List) -> Result<()> {
+    /// Signs the steward's notice that makes this record the newest, with the chunks that are `withdrawn`, and any new
+    /// [note](super::times) of what they hide.
+    pub fn sign(
+        &mut self,
+        steward: &mut Steward,
+        withdrawn: List,
+        note: Option<Vec<u8>>,
+    ) -> Result<()> {
         self.revision = self.revision.max(steward.notices.steward().revision).saturating_add(1);
-        steward
-            .amend(Change::Takedown, |it| (it.withdrawn, it.revision) = (withdrawn, self.revision))
+        steward.amend(Change::Takedown, |it| {
+            (it.withdrawn, it.revision) = (withdrawn, self.revision);
+            if let Some(note) = note {
+                it.hidden_changes = note;
+            }
+        })
     }
 
     /// Whether an earlier release could still take records down from `dir`.

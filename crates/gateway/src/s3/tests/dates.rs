@@ -1,46 +1,49 @@
 //! A bucket's versions, and the times of its keys.
 
-use std::collections::BTreeSet;
-
 use s3s::S3ErrorCode;
 use sectionstore_client::{Attributes, CollectionVersion, Edit};
 
 use super::super::change::Outcome;
 use super::*;
 
-struct Bucket {
-    memory: Arc<Memory>,
+/// One in a network whose steward has noted nothing.
+fn calendar() -> Calendar {
+    Calendar::new(|| Box::pin(async { Vec::new() }))
+}
+
+pub(super) struct Bucket {
+    pub memory: Arc<Memory>,
     calendar: Calendar,
-    versions: Vec<CollectionVersion>,
+    pub versions: Vec<CollectionVersion>,
 }
 
 impl Bucket {
-    fn new() -> Self {
-        Self { memory: Memory::new(1024), calendar: Calendar::new(), versions: Vec::new() }
+    pub fn new() -> Self {
+        Self { memory: Memory::new(1024), calendar: calendar(), versions: Vec::new() }
     }
 
-    async fn file(&self, text: &str) -> Link {
+    pub async fn file(&self, text: &str) -> Link {
         self.memory.publisher().put_stream(text.as_bytes()).await.unwrap()
     }
 
-    fn publish(&mut self, edit: &Edit, time: u64) {
+    pub fn publish(&mut self, edit: &Edit, time: u64) {
         let time = Duration::from_millis(time);
         self.versions.push(self.memory.publish_at("box", self.versions.last(), edit, time));
     }
 
-    async fn put(&mut self, path: &str, text: &str, time: u64) {
+    pub async fn put(&mut self, path: &str, text: &str, time: u64) {
         let mut edit = Edit::new(&self.memory.reader(), self.versions.last().map(|it| it.link()));
         edit.set(path, Some(self.file(text).await)).await.unwrap();
         self.publish(&edit, time);
     }
 
-    fn restore(&mut self, number: usize, time: u64) {
+    pub fn restore(&mut self, number: usize, time: u64) {
         let mut edit = Edit::new(&self.memory.reader(), Some(self.versions[number - 1].link()));
         edit.set_attributes(self.versions[number - 1].attributes().cloned());
         self.publish(&edit, time);
     }
 
-    async fn commit(&mut self, changes: &[Change]) -> Vec<Outcome> {
+    pub async fn commit(&mut self, changes: &[Change]) -> Vec<Outcome> {
         let (reader, base, mut outcomes) = (self.memory.reader(), self.versions.last(), Vec::new());
         let mut draft = Draft::after(&reader, base, self.calendar.at(&reader, base).await);
         for change in changes {
@@ -52,16 +55,16 @@ impl Bucket {
         outcomes
     }
 
-    async fn send(&mut self, key: &str, text: &str, time: u64) {
+    pub async fn send(&mut self, key: &str, text: &str, time: u64) {
         self.commit(&[put(key, &self.file(text).await, Record { time, ..record() })]).await;
     }
 
-    async fn at(&self, path: &str) -> Option<Link> {
+    pub async fn at(&self, path: &str) -> Option<Link> {
         self.memory.reader().resolve(self.versions.last()?.link(), path).await.ok()
     }
 
     /// A gateway that has followed the bucket and one that has just started must agree on it.
-    async fn time(&self, path: &str) -> u64 {
+    pub async fn time(&self, path: &str) -> u64 {
         let (reader, newest, link) =
             (self.memory.reader(), self.versions.last(), self.at(path).await.unwrap());
         let row = Record::read(&Attributes::of(&reader, newest), path, &link)
@@ -70,12 +73,12 @@ impl Bucket {
             .map(|it| it.time);
         let by =
             async |it: &Calendar| it.at(&reader, newest).await.of(&reader, path, &link, row).await;
-        assert_eq!(by(&self.calendar).await, by(&Calendar::new()).await);
+        assert_eq!(by(&self.calendar).await, by(&calendar()).await);
         by(&self.calendar).await.unwrap()
     }
 }
 
-fn delete(key: &str) -> Change {
+pub(super) fn delete(key: &str) -> Change {
     let key = Key::new(key).unwrap();
     Change { key, object: None, if_match: None, if_none_match: None, basis: Basis::None }
 }
@@ -149,10 +152,10 @@ async fn the_versions_of_s3_are_passed_over_and_a_lost_page_does_not_close_the_b
         bucket.send(&number.to_string(), "x", 9_000).await;
     }
     let (reader, before) = (bucket.memory.reader(), bucket.memory.state().reads);
-    Calendar::new().at(&reader, bucket.versions.last()).await;
+    calendar().at(&reader, bucket.versions.last()).await;
     assert!(bucket.memory.state().reads - before < 10);
 
-    let (calendar, link) = (Calendar::new(), bucket.file("a").await);
+    let (calendar, link) = (self::calendar(), bucket.file("a").await);
     let time = async || {
         calendar.at(&reader, bucket.versions.last()).await.of(&reader, "a", &link, None).await
     };
@@ -397,157 +400,4 @@ async fn puts_that_are_seconds_apart_have_their_own_seconds_after_two_fast_clock
         seconds.push(bucket.time("a").await / 1000);
     }
     assert!(seconds.is_sorted_by(|a, b| a < b), "they share a second");
-}
-
-#[tokio::test]
-async fn after_a_theft_is_undone_and_withdrawn_only_what_the_thief_has_changed_is_dated_anew() {
-    const PATHS: [&str; 6] = ["a", "b/c", "b/d/e", "b/d/f", "g/h", "i"];
-    for seed in 0..60 {
-        let (mut bucket, mut dice) = (Bucket::new(), fastrand::Rng::with_seed(seed));
-        for (at, path) in PATHS.into_iter().enumerate() {
-            match dice.bool() && seed % 2 == 0 {
-                true => bucket.send(path, path, 10_000 * (1 + at as u64)).await,
-                false => bucket.put(path, path, 10_000 * (1 + at as u64)).await,
-            }
-        }
-        let (reader, good) = (bucket.memory.reader(), bucket.versions[5].clone());
-        let mut latest = Vec::new();
-        for path in PATHS {
-            latest.push((bucket.time(path).await, false));
-        }
-        // The thief's clock is fast, and he may put the right bytes back himself.
-        for time in (0..dice.u64(1..5)).map(|step| 200_000 + 10_000 * step) {
-            let at = dice.usize(..6);
-            let text = if latest[at].1 && dice.bool() { PATHS[at] } else { &time.to_string() };
-            match dice.u8(..3) {
-                0 => bucket.put(&format!("b/d/spam-{time}"), "spam", time).await,
-                way => {
-                    match way == 1 && seed % 2 == 0 {
-                        true => bucket.send(PATHS[at], text, time).await,
-                        false => bucket.put(PATHS[at], text, time).await,
-                    }
-                    latest[at] = (bucket.time(PATHS[at]).await, true);
-                }
-            }
-        }
-        bucket.put("spam", "spam", 250_000).await;
-        let forged = bucket.versions.last().unwrap().link().clone();
-        let mut edit = Edit::new(&reader, Some(good.link()));
-        edit.set_attributes(good.attributes().cloned());
-        let (newest, is_suspect) =
-            (bucket.versions.last().unwrap(), |it: &CollectionVersion| it.number() > 6);
-        note_changes(&reader, (newest, Some((6, ""))), &is_suspect, &mut edit).await;
-        let tops = bucket.versions[6..].iter().map(|it| it.link().top()[0]);
-        let withdrawn = Vec::from_iter(tops.filter(|top| *top != good.link().top()[0]));
-        bucket.publish(&edit, 100_000);
-
-        let check =
-            move |it| if withdrawn.contains(&it) { Err(Error::TakenDown(it)) } else { Ok(()) };
-        let (reader, newest) = (reader.with_filter(check), bucket.versions.last());
-        let dates = Calendar::new().at(&reader, newest).await;
-        for (path, (before, is_changed)) in PATHS.into_iter().zip(latest) {
-            let link = bucket.at(path).await.unwrap();
-            let row = Record::read(&Attributes::of(&reader, newest), path, &link).await.unwrap();
-            let time = dates.of(&reader, path, &link, row.map(|it| it.time)).await.unwrap();
-            let was_forged = bucket.memory.reader().resolve(&forged, path).await.unwrap() != link;
-            let is_right = if time == before { !was_forged } else { is_changed && time > before };
-            assert!(is_right, "seed {seed}: {path} has {time} after {before}");
-        }
-        assert!(dates.seen(&reader, "spam", None, None).await >= 250_000);
-    }
-}
-
-/// The model is what a reader has last seen at each path, before the withdrawal.
-#[tokio::test]
-async fn a_withdrawal_moves_no_time_after_any_edit_has_followed_the_stolen_grants_versions() {
-    const PATHS: [&str; 7] = ["a", "b/c", "b/d/e", "b/d/f", "g/h", "g/spam", "i"];
-    for seed in 0..200 {
-        let (mut bucket, mut dice) = (Bucket::new(), fastrand::Rng::with_seed(seed));
-        let (reader, has_s3) = (bucket.memory.reader(), seed % 2 == 0);
-        // The stolen grant has also made honest versions, between those of a colleague.
-        let (mut stolen, count) = (Vec::new(), dice.u64(8..20));
-        bucket.put("a", "first", 1_000).await;
-        for number in 2..=count {
-            let (path, time) = (PATHS[dice.usize(..7)], 10_000 * number);
-            let text = ["1884", "1885", "1905"][dice.usize(..3)];
-            match dice.u8(..6) {
-                0 if bucket.at(path).await.is_some() => {
-                    let mut edit = Edit::new(&reader, bucket.versions.last().map(|it| it.link()));
-                    edit.set(path, None).await.unwrap();
-                    bucket.publish(&edit, time);
-                }
-                1 | 2 if has_s3 => bucket.send(path, text, time).await,
-                _ => bucket.put(path, text, time).await,
-            }
-            stolen.extend(dice.bool().then_some(number));
-        }
-        bucket.put("spam", "spam", 300_000).await;
-        stolen.push(count + 1);
-        let mut before = Vec::new();
-        for path in PATHS {
-            let Some(link) = bucket.at(path).await else { continue };
-            before.push((path, link, bucket.time(path).await));
-        }
-
-        let (newest, good) = (bucket.versions.last().unwrap().clone(), dice.u64(1..=count));
-        let (mut edit, earlier) =
-            (Edit::new(&reader, Some(newest.link())), &bucket.versions[good as usize - 1]);
-        let part = match dice.u8(..4) {
-            0 => edit.set("spam", None).await.map(|()| None).unwrap(),
-            1 => edit.set("b/c", Some(bucket.file("cure").await)).await.map(|()| None).unwrap(),
-            2 if reader.resolve(earlier.link(), "b").await.is_ok() => Some("b"),
-            _ => Some(""),
-        };
-        if let Some(part) = part {
-            // An edit that changes nothing is not published.
-            edit.set("spam", None).await.unwrap();
-            edit.set(part, reader.resolve(earlier.link(), part).await.ok()).await.unwrap();
-            let rows = Attributes::of(&reader, Some(&newest));
-            rows.bring_back(earlier.attributes(), part, &mut edit).await.unwrap();
-        }
-        let is_suspect = |it: &CollectionVersion| stolen.contains(&it.number());
-        note_changes(&reader, (&newest, part.map(|it| (good, it))), &is_suspect, &mut edit).await;
-        bucket.publish(&edit, 400_000);
-        bucket.put("later", "later", 500_000).await;
-
-        // What the grant has saved first, and the cure does not use.
-        let (mut saved, mut withdrawn) = (BTreeSet::new(), BTreeSet::new());
-        for version in &bucket.versions {
-            for link in version.attributes().into_iter().chain([version.link()]) {
-                for chunk in reader.chunks(link).await.unwrap() {
-                    if saved.insert(chunk) && is_suspect(version) {
-                        withdrawn.insert(chunk);
-                    } else if version.number() > count + 1 {
-                        withdrawn.remove(&chunk);
-                    }
-                }
-            }
-        }
-        let check =
-            move |it| if withdrawn.contains(&it) { Err(Error::TakenDown(it)) } else { Ok(()) };
-        let (reader, newest) = (reader.with_filter(check), bucket.versions.last());
-        let dates = Calendar::new().at(&reader, newest).await;
-        for path in PATHS {
-            let Some(link) = bucket.at(path).await else { continue };
-            let row = Record::read(&Attributes::of(&reader, newest), path, &link).await.unwrap();
-            let time = dates.of(&reader, path, &link, row.map(|it| it.time)).await.unwrap();
-            let is_restored = part.is_some_and(|part| path.starts_with(part));
-            let is_right = match before.iter().find(|it| it.0 == path && it.1 == link) {
-                // Its row has gone, so it may count as written again, or have any time since these bytes came.
-                Some((.., seen)) if is_restored && has_s3 => {
-                    let mut came = 0;
-                    for version in bucket.versions.iter().rev() {
-                        match bucket.memory.reader().resolve(version.link(), path).await {
-                            Ok(found) if found == link => came = version.time_ms(),
-                            _ => break,
-                        }
-                    }
-                    (came..=*seen).contains(&time) || time == 400_000
-                }
-                Some((.., seen)) => time == *seen,
-                None => time == 400_000,
-            };
-            assert!(is_right, "seed {seed}: {path} has {time} after {part:?} of {good}");
-        }
-    }
 }

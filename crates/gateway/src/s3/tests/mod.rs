@@ -2,6 +2,7 @@
 
 mod dates;
 mod wire;
+mod withdrawn;
 
 use std::time::{Duration, SystemTime};
 

@@ -1,0 +1,94 @@
+//! Keeping S3's times from moving, by noting the [changes](HiddenChanges) that the withdrawals hide.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, stream};
+use sectionstore_client::{Client, Error};
+use sectionstore_gateway::HiddenChanges;
+use sectionstore_protocol::names::Head;
+use sectionstore_protocol::notice::Takedowns;
+use sectionstore_protocol::{Address, Name, codec};
+use tokio::time::{Instant, timeout_at};
+
+use super::withdrawals::Withdrawals;
+use crate::console::{note, program};
+use crate::steward::adopt;
+use crate::steward::folder::Steward;
+
+/// For comparing the versions, as a new withdrawal may be urgent.
+const WITHIN: Duration = Duration::from_secs(15);
+/// One that is signed again is not.
+const AGAIN_WITHIN: Duration = Duration::from_secs(600);
+/// A takedown must not wait for a section that takes no writes.
+const SAVE_WITHIN: Duration = Duration::from_secs(10);
+const NAMES_AT_ONCE: usize = 16;
+const TOO_LONG: &str = "it takes too long";
+
+/// Saves the note for the time when the chunks in `after` are withdrawn, and gives the field of the notice that names it.
+/// It warns of what it cannot note, and that keeps the note which it had.
+pub async fn note_hidden(
+    client: &Client,
+    (steward, withdrawals): (&Steward, &Withdrawals),
+    (takedowns, after): (&Takedowns, &BTreeSet<Address>),
+    is_again: bool,
+) -> Vec<u8> {
+    let unless = |is_gone, chunk| if is_gone { Err(Error::TakenDown(chunk)) } else { Ok(()) };
+    let (takedowns, lost, after) = (takedowns.clone(), withdrawals.lost(), after.clone());
+    let is_gone = move |chunk| unless(takedowns.is_purged(&chunk) || lost.contains(&chunk), chunk);
+    let own = &client.reader().with_filter(is_gone);
+    let afterwards = &own.clone().with_filter(move |it| unless(after.contains(&it), it));
+    let field = &steward.notices.steward().hidden_changes;
+    let deadline = Instant::now() + if is_again { AGAIN_WITHIN } else { WITHIN };
+
+    let renew = async {
+        let earlier = match timeout_at(deadline, HiddenChanges::read(own, field)).await {
+            Ok(Err(Error::TakenDown(_))) => None,
+            read => Some(read.context(TOO_LONG)??),
+        };
+        let sections = timeout_at(deadline, client.sections()).await.context(TOO_LONG)??;
+        let known = &earlier.clone().unwrap_or_default();
+        let one = async |(name, head): (&Name, &Head)| {
+            let note = async {
+                match afterwards.version(head.record).await {
+                    Err(Error::TakenDown(_)) => Ok(HiddenChanges::default()),
+                    newest => known.note((own, afterwards), &newest?).await,
+                }
+            };
+            let noted = timeout_at(deadline, note).await.context(TOO_LONG);
+            noted
+                .and_then(|it| Ok(it?))
+                .inspect_err(|cause| warn(&format!(" in {name}"), cause))
+                .ok()
+        };
+        let names = sections.iter().flat_map(|section| section.collections());
+        let (mut all, mut hidden) =
+            (stream::iter(names).map(one).buffer_unordered(NAMES_AT_ONCE), known.clone());
+        while let Some(noted) = all.next().await {
+            hidden.update(noted.unwrap_or_default());
+        }
+        match hidden.to_file() {
+            None => Ok(Vec::new()),
+            Some(_) if Some(hidden) == earlier => Ok(field.clone()),
+            Some(file) => save(client, steward, &file).await,
+        }
+    };
+    renew.await.inspect_err(|cause| warn("", cause)).unwrap_or_else(|_| field.clone())
+}
+
+async fn save(client: &Client, steward: &Steward, file: &[u8]) -> Result<Vec<u8>> {
+    let publisher = client.record_publisher(adopt::recorded_grant(steward)?)?.draft();
+    // A second more for each 100 KB.
+    let within = SAVE_WITHIN + Duration::from_millis(file.len() as u64 / 100);
+    let link = timeout_at(Instant::now() + within, publisher.put_stream(file)).await;
+    Ok(codec::encode(&link.context(TOO_LONG)??))
+}
+
+fn warn(place: &str, cause: &anyhow::Error) {
+    note(format_args!(
+        "warning: what the hidden versions have changed{place} is not noted ({cause:#}). So S3 may give untouched files \
+         a later time, and `aws s3 sync` may skip their corrections, until you run: {} steward withdraw --again",
+        program()
+    ));
+}
