@@ -218,7 +218,7 @@ fn of_reach(status: &Status) -> Option<NodeProblem> {
              or ask the steward for a relay."
         );
         let what = match status.net.accepted {
-            0 => "Nobody has been able to dial the node.",
+            0 => "Nobody has dialled the node yet, so new callers may not reach it.",
             _ => "New callers no longer seem to reach the node.",
         };
         Some(problem(what, advice))
