@@ -12,6 +12,7 @@ mod savers;
 mod search;
 mod sheets;
 mod spares;
+mod times;
 pub mod undelivered;
 mod unpurge;
 mod withdraw;
