@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep_until};
 use tracing::warn;
 
 use crate::failures::Failures;
+use crate::puts::{Put, Puts};
 
 /// Reads at once. They mostly hash, so more would only compete for cores.
 const READERS: usize = 4;
@@ -48,6 +49,7 @@ pub struct Disk {
     journal: blocking::Sender<(DiskId, JournalOp)>,
     journal_thread: thread::JoinHandle<()>,
     chunks: Arc<Chunks>,
+    puts: Arc<Puts>,
     readers: Arc<Semaphore>,
     writers: Arc<Semaphore>,
     /// The system knows its free space without touching the disk, so that need not wait for reads.
@@ -68,6 +70,7 @@ impl Disk {
             journal,
             journal_thread: thread::spawn(|| writer.run()),
             chunks: Arc::new(chunks),
+            puts: Arc::default(),
             readers: Arc::new(Semaphore::new(READERS)),
             writers: Arc::new(Semaphore::new(WRITERS)),
             measurers: Arc::new(Semaphore::new(1)),
@@ -106,16 +109,7 @@ impl Disk {
                     c.slice(address, &range).map(Done::Slice)
                 });
             }
-            DiskOp::Put { address, chunk } => {
-                let failures = self.failures.clone();
-                self.on_chunks(id, &self.writers, move |c| {
-                    let result = c.put(address, &chunk);
-                    let lacks_bytes = result == Err(DiskError::Full)
-                        && c.free().is_ok_and(|free| free <= chunk.bytes.len() as u64);
-                    failures.send_modify(|it| it.note_store(result, lacks_bytes));
-                    result.map(|()| Done::Durable)
-                });
-            }
+            DiskOp::Put { address, chunk } => self.put((id, address, chunk)),
             // It may wait for thousands of seeks, and readers should not wait behind it.
             DiskOp::Stat(chunks) => self.on_chunks(id, &self.writers, move |c| {
                 Ok(Done::Lengths(chunks.into_iter().map(|address| c.length(address)).collect()))
@@ -167,6 +161,27 @@ impl Disk {
         self.journal.send((id, op)).ok();
     }
 
+    /// The task runs once the machine has no more events, and its turn has come. It takes what waits by then.
+    fn put(&self, put: Put) {
+        self.puts.push(put);
+        let (turns, puts, chunks) = (self.writers.clone(), self.puts.clone(), self.chunks.clone());
+        let (failures, finish) = (self.failures.clone(), self.finish.clone());
+        tokio::spawn(async move {
+            let (turn, group) = (turns.acquire_owned().await, puts.take());
+            if group.is_empty() {
+                // Before `finish`, after which the folder must be free.
+                return drop(chunks);
+            }
+            spawn_blocking(move || {
+                let results = store(&chunks, &group, &failures);
+                drop((turn, chunks));
+                for ((id, ..), result) in group.iter().zip(results) {
+                    report(&finish, Ok((*id, result.map(|()| Done::Durable))));
+                }
+            });
+        });
+    }
+
     fn on_chunks(
         &self,
         id: DiskId,
@@ -183,6 +198,20 @@ impl Disk {
             });
         });
     }
+}
+
+fn store(
+    chunks: &Chunks,
+    group: &[Put],
+    failures: &watch::Sender<Failures>,
+) -> Vec<Result<(), DiskError>> {
+    let results = chunks.put_each(&Vec::from_iter(group.iter().map(|it| (it.1, &it.2))));
+    for (&result, (.., chunk)) in results.iter().zip(group) {
+        let lacks_bytes = result == Err(DiskError::Full)
+            && chunks.free().is_ok_and(|free| free <= chunk.bytes.len() as u64);
+        failures.send_modify(|it| it.note_store(result, lacks_bytes));
+    }
+    results
 }
 
 /// Does `read` once the time in `next` has come, and sets that for the one after it.

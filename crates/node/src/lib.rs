@@ -19,6 +19,7 @@ mod ledger;
 mod life;
 mod memory;
 mod port_check;
+mod puts;
 mod sockets;
 mod status;
 mod tap;

@@ -99,12 +99,30 @@ impl Draft {
 
     /// Syncs it, and has `name` [rename] it from the path that it is given.
     pub fn finish(self, name: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
+        let draft = self.sync()?;
+        name(draft.path()).map(|()| draft.has_been_named())
+    }
+
+    /// The first half of that, for drafts that are named together.
+    pub fn sync(self) -> io::Result<Synced> {
         self.file().sync_data()?;
-        let mut draft = self.0.into_temp_path();
-        name(&draft)?;
-        // Another draft may have that path by now.
-        draft.disable_cleanup(true);
-        Ok(())
+        Ok(Synced(self.0.into_temp_path()))
+    }
+}
+
+/// A draft that lacks only its name. It too is deleted if it is dropped without one.
+#[derive(Debug)]
+pub struct Synced(TempPath);
+
+impl Synced {
+    /// What to [rename] it from.
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    /// Leaves its old path alone, as another draft may have that by now.
+    pub fn has_been_named(mut self) {
+        self.0.disable_cleanup(true);
     }
 }
 

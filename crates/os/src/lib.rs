@@ -14,10 +14,16 @@ use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
 pub use system::{
-    FileExt, HOW_TO_MAKE_PRIVATE, attributes, changed, copy_access, create_private_dir,
-    create_private_file, device, is_private, let_others_read, number, owner, rename, revision,
-    standard_input, sync_dir,
+    FileExt, HOW_TO_MAKE_PRIVATE, attributes, begin_rename, changed, copy_access,
+    create_private_dir, create_private_file, device, is_private, let_others_read, number, owner,
+    revision, standard_input, sync_dir,
 };
+
+/// Gives a file that is durable already another name, durably, in place of any file that has it.
+pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
+    begin_rename(from, to)?;
+    sync_parent(to)
+}
 
 /// Makes the name `path` durable, or its absence.
 pub fn sync_parent(path: &Path) -> io::Result<()> {
@@ -82,6 +88,19 @@ pub fn drop_cache(file: &File) {
         use std::os::fd::AsRawFd;
         // SAFETY: it takes no pointer, and the file is open. It fails only where there is no cache.
         unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_DONTNEED) };
+    }
+}
+
+/// Has the disk begin to write `file`, so that the syncs of several files wait for it together. It promises
+/// nothing, and leaves every error for the sync to report.
+#[allow(unsafe_code)]
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub fn begin_writing(file: &File) {
+    #[cfg(target_os = "linux")]
+    {
+        use std::os::fd::AsRawFd;
+        // SAFETY: it takes no pointer, and the file is open. With no flag to wait, it takes no error away.
+        unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
     }
 }
 

@@ -23,11 +23,10 @@ pub fn sync_dir(dir: &Path) -> io::Result<()> {
     })
 }
 
-/// Gives a file that is durable already another name, durably, in place of any file that has it.
-pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
+/// The part of [`crate::rename`] that comes before the sync of the folder.
+pub fn begin_rename(from: &Path, to: &Path) -> io::Result<()> {
     // Fault tests pick this call out by its target, which `strace -P` does not do for `rename`.
-    renameat(CWD, from, CWD, to)?;
-    crate::sync_parent(to)
+    Ok(renameat(CWD, from, CWD, to)?)
 }
 
 /// Makes a folder that only this user can open, unless it exists.

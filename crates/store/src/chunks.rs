@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex, RwLock};
 use std::thread;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use sectionstore_os::durable::Draft;
 use sectionstore_os::{FileExt, Space, Unmapped};
 use sectionstore_protocol::chunk::{Chunk, Slice};
 use sectionstore_protocol::disk::DiskError;
@@ -75,13 +76,13 @@ impl FolderSyncs {
         work().inspect_err(|_| _ = self.failures.fetch_add(1, Ordering::SeqCst))
     }
 
-    /// Renames durably, or fails if any sync that may have covered the new name has failed.
-    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-        let before = self.failures.load(Ordering::SeqCst);
-        self.watch(|| files::rename(from, to))?;
+    /// Makes the names durable that `dir` has got since there were so many failures `before`. Fails if any
+    /// sync that may have covered one of them has failed.
+    fn sync_names(&self, dir: &Path, before: u64) -> io::Result<()> {
+        self.watch(|| sectionstore_os::sync_dir(dir))?;
         drop(self.running.write());
         if self.failures.load(Ordering::SeqCst) != before {
-            return Err(io::Error::other("another sync of its folder has failed meanwhile"));
+            return Err(io::Error::other("another sync of it has failed meanwhile"));
         }
         Ok(())
     }
@@ -166,39 +167,80 @@ impl Chunks {
 
     /// Stores a chunk that has been verified, in place of any other copy of it.
     pub fn put(&self, address: Address, chunk: &Chunk) -> Result<(), DiskError> {
-        let path = self.path(address);
+        self.put_each(&[(address, chunk)])[0]
+    }
+
+    /// The same for several different ones, which share one sync of the folder. If that fails, all do. Any
+    /// other failure is only that chunk's.
+    pub fn put_each(&self, chunks: &[(Address, &Chunk)]) -> Vec<Result<(), DiskError>> {
+        let mut free = self.free();
+        let staged = Vec::from_iter(chunks.iter().map(|it| self.stage(*it, &mut free)));
+        if chunks.len() > 1 {
+            staged.iter().flatten().for_each(|draft| files::begin_writing(draft.file()));
+        }
+        let (mut results, mut synced) = (vec![Ok(()); chunks.len()], Vec::new());
+        for (at, (&(address, chunk), draft)) in chunks.iter().zip(staged).enumerate() {
+            let path = self.path(address);
+            match draft.map(|draft| draft.sync().map_err(fail(&path))) {
+                Ok(Ok(draft)) => synced.push((at, draft, path)),
+                // Only before any sync. One that has failed may succeed at a second try, with nothing written.
+                Err(DiskError::Full) => {
+                    results[at] = self.take_back(address, chunk).or(Err(DiskError::Full));
+                }
+                Ok(Err(error)) | Err(error) => results[at] = Err(error),
+            }
+        }
+        let named = self.name(&Vec::from_iter(synced.iter().map(|(_, it, to)| (it.path(), &**to))));
+        for ((at, draft, _), result) in synced.into_iter().zip(named) {
+            results[at] = result.map(|()| {
+                draft.has_been_named();
+                self.note_stored(chunks[at]);
+            });
+        }
+        results
+    }
+
+    /// Writes a chunk's file in `tmp`, if it fits into what is `free`.
+    fn stage(
+        &self,
+        (address, chunk): (Address, &Chunk),
+        free: &mut Result<u64, DiskError>,
+    ) -> Result<Draft, DiskError> {
+        *free = Ok((*free)?.checked_sub(chunk.bytes.len().max(1) as u64).ok_or(DiskError::Full)?);
         let temporary =
             self.tmp.join(format!("{}.{DRAFT}", self.puts.fetch_add(1, Ordering::Relaxed)));
-        let staged = if self.free()? < chunk.bytes.len().max(1) as u64 {
-            Err(DiskError::Full)
-        } else {
-            let tail = chunk_file::tail(address, chunk);
-            files::stage(&temporary, &[&chunk.bytes, &tail]).map_err(fail(&path))
-        };
-        // Only before any sync. One that has failed may succeed at a second try, with nothing written.
-        let file = match staged {
-            Err(DiskError::Full) => return self.take_back(address, chunk).or(Err(DiskError::Full)),
-            staged => staged?,
-        };
-        file.finish(|draft| self.name(draft, &path)).map_err(fail(&path))?;
-        // The chunk is safe whatever happens here, and after the next start a leftover is tried again.
+        let tail = chunk_file::tail(address, chunk);
+        files::stage(&temporary, &[&chunk.bytes, &tail]).map_err(|it| fail(&self.path(address))(it))
+    }
+
+    /// The chunk is safe whatever happens here, and after the next start a leftover is tried again.
+    fn note_stored(&self, (address, chunk): (Address, &Chunk)) {
         let aside = self.aside(address);
         files::remove(&aside).map_err(fail(&aside)).ok();
         self.index.add(address, chunk.bytes.len() as u32, chunk.stamp);
-        Ok(())
     }
 
-    /// Gives the durable file at `from` the name `path`. If that fails, the name is taken back, or a
+    /// Moves each durable file from its first path to the second. If that fails, the name is taken back, or a
     /// later start would find it and vouch for the chunk. A name that an earlier copy had stays, as
     /// the disk then has it for one file or the other.
-    fn name(&self, from: &Path, path: &Path) -> io::Result<()> {
-        let is_new = !path.exists();
-        self.syncs.rename(from, path).inspect_err(|_| {
-            if is_new && path.exists() {
-                let undone = files::rename(path, from).and(self.syncs.sync_parent(path));
-                undone.map_err(fail(path)).ok();
-            }
-        })
+    fn name(&self, moves: &[(&Path, &Path)]) -> Vec<Result<(), DiskError>> {
+        let before = self.syncs.failures.load(Ordering::SeqCst);
+        let renamed = Vec::from_iter(moves.iter().map(|&(from, path)| {
+            (!path.exists(), files::begin_rename(from, path).map_err(fail(path)))
+        }));
+        let synced = match renamed.iter().any(|(_, result)| result.is_ok()) {
+            true => self.syncs.sync_names(&self.dir, before).map_err(fail(&self.dir)),
+            false => Ok(()),
+        };
+        let end = |(&(from, path), (is_new, renamed)): (&(&Path, &Path), (bool, Result<(), _>))| {
+            renamed.and(synced).inspect_err(|_| {
+                if is_new && path.exists() {
+                    let undone = files::rename(path, from).and(self.syncs.sync_parent(path));
+                    undone.map_err(fail(path)).ok();
+                }
+            })
+        };
+        moves.iter().zip(renamed).map(end).collect()
     }
 
     /// Puts a copy that has been set aside back in its place, if its bytes read well. That needs no
@@ -219,11 +261,10 @@ impl Chunks {
                 file.seek(SeekFrom::Start(chunk.bytes.len() as u64))?;
                 file.write_all(&tail)?;
             }
-            file.sync_data().inspect_err(|_| files::drop_cache(&file))?;
-            drop(file);
-            self.name(&aside, &path)
+            file.sync_data().inspect_err(|_| files::drop_cache(&file))
         };
-        mend().map_err(fail(&aside))
+        mend().map_err(fail(&aside))?;
+        self.name(&[(&aside, &path)])[0]
     }
 
     /// The bytes of chunks that the disk could still take.

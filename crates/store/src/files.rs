@@ -5,7 +5,9 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use sectionstore_os::durable::Draft;
-pub use sectionstore_os::{allocate, drop_cache, rename, space, sync_parent};
+pub use sectionstore_os::{
+    allocate, begin_rename, begin_writing, drop_cache, rename, space, sync_parent,
+};
 
 /// Puts a file of `parts` at `path`, whole or not at all, by way of `temporary`.
 pub fn replace(temporary: &Path, path: &Path, parts: &[&[u8]]) -> io::Result<()> {

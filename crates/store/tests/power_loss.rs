@@ -295,6 +295,45 @@ fn a_name_whose_sync_was_lost_gets_no_receipt_on_a_full_disk_or_after_a_restart(
     }
 }
 
+#[test]
+fn whichever_sync_of_a_group_is_lost_the_stored_chunks_survive_and_the_others_have_no_name() {
+    let cast = Cast::new(Params::default());
+    let chunks = [1, 2, 3].map(|byte| {
+        let (bytes, address) = (vec![byte; 5000].into(), Address::of_chunk(&[byte; 5000]));
+        (address, Chunk { stamp: cast.grant().stamp(&cast.network, address), bytes })
+    });
+    let group = chunks.each_ref().map(|(address, chunk)| (*address, chunk));
+    let (lost, kept) = (false, true);
+    // Each file's sync, the folder's, and one that never comes.
+    let cases = [[lost, kept, kept], [kept, lost, kept], [kept, kept, lost], [lost; 3], [kept; 3]];
+    for (sound, expected) in cases.into_iter().enumerate() {
+        let ((disk, store), mut results) = (fresh(&cast), Vec::new());
+        let has_failed = losing_sync(sound, || results = store.chunks.put_each(&group)).is_some();
+        assert_eq!(has_failed, sound < 4);
+        assert_eq!(Vec::from_iter(results.iter().map(Result::is_ok)), expected);
+        let (_left, after) = cut_power(&disk);
+        for ((address, chunk), is_stored) in chunks.iter().zip(expected) {
+            let survives = after.chunks.get(*address).as_ref() == Ok(chunk);
+            assert!(survives || !is_stored, "the power cut took a chunk (sync {sound})");
+            assert_eq!(store.chunks.length(*address).is_some(), is_stored);
+        }
+        assert_eq!(fs::read_dir(disk.path().join("node/tmp")).unwrap().count(), 0);
+        assert_eq!(store.chunks.put_each(&group), [Ok(()); 3]);
+        assert_eq!(cut_power(&disk).1.chunks.list().unwrap().len(), 3);
+    }
+}
+
+#[test]
+fn a_chunk_whose_name_is_blocked_fails_alone_in_its_group() {
+    let cast = Cast::new(Params::default());
+    let ((disk, store), (address, chunk)) = (fresh(&cast), record(&cast));
+    let blocked = Address::of_chunk(b"another record");
+    fs::create_dir(disk.path().join(format!("node/chunks/{blocked}"))).unwrap();
+    let results = store.chunks.put_each(&[(blocked, &chunk), (address, &chunk)]);
+    assert_eq!(results, [Err(DiskError::Failed), Ok(())]);
+    assert_eq!(cut_power(&disk).1.chunks.get(address), Ok(chunk));
+}
+
 /// A running node makes it anew, and tries again by itself.
 #[test]
 fn a_folder_of_chunks_whose_name_was_lost_in_a_sync_takes_no_chunk_with_it() {

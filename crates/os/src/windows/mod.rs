@@ -35,12 +35,11 @@ pub fn sync_dir(dir: &Path) -> io::Result<()> {
     }
 }
 
-/// Gives a file that is durable already another name, durably, in place of any file that has it.
+/// The part of [`crate::rename`] that comes before the sync of the folder.
 /// Flushing it under its new name makes NTFS write out its log up to the renaming.
-pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
+pub fn begin_rename(from: &Path, to: &Path) -> io::Result<()> {
     patiently(|| fs::rename(from, to))?;
-    patiently(|| File::options().write(true).open(to))?.sync_all()?;
-    crate::sync_parent(to)
+    patiently(|| File::options().write(true).open(to))?.sync_all()
 }
 
 fn patiently<T>(attempt: impl Fn() -> io::Result<T>) -> io::Result<T> {
