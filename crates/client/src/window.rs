@@ -4,6 +4,9 @@
 //! together. A window therefore starts narrow. It doubles with each round of chunks that are
 //! prompt, up to its limit, and halves with each round of those that are not. While they would be prompt
 //! even if they took four times as long, it grows fourfold.
+//!
+//! A write that takes a second asks its holders twice, and for a small chunk that doubles the work. So a
+//! window for writes also grows less as small chunks begin to wait in queues, and shrinks if they wait long.
 
 use std::sync::Mutex;
 use std::time::Duration;
@@ -18,7 +21,12 @@ const FIRST_BYTES: usize = 4 << 20;
 /// Many round trips, so that links stay full; but a tenth of the time that a call is given.
 const PROMPT: Duration = Duration::from_secs(2);
 
+/// A small write has waited too long if it takes this long, and so many times as long as the fastest has.
+const QUEUED: (Duration, u32) = (Duration::from_millis(500), 3);
+
 pub(crate) struct Window {
+    /// The time of the fastest small write. None if the window is for reads.
+    fastest: Option<Mutex<Duration>>,
     /// One chunk.
     least_bytes: usize,
     most_bytes: usize,
@@ -31,7 +39,22 @@ impl Window {
         let least_bytes = chunk_bytes.max(LEAST_BYTES);
         let most_bytes = most_bytes.clamp(least_bytes, Semaphore::MAX_PERMITS);
         let bytes = FIRST_BYTES.clamp(least_bytes, most_bytes);
-        Self { least_bytes, most_bytes, bytes: Mutex::new(bytes), free: Semaphore::new(bytes) }
+        let (bytes, free) = (Mutex::new(bytes), Semaphore::new(bytes));
+        Self { fastest: None, least_bytes, most_bytes, bytes, free }
+    }
+
+    pub fn for_writes(most_bytes: usize, chunk_bytes: usize) -> Self {
+        Self { fastest: Some(Mutex::new(PROMPT)), ..Self::new(most_bytes, chunk_bytes) }
+    }
+
+    /// If a chunk of this `cost` that `took` so long was a small write: its time in queues, as a share of
+    /// what is allowed. Otherwise 0.
+    fn queued(&self, cost: usize, took: Duration) -> f64 {
+        self.fastest.as_ref().filter(|_| cost == LEAST_BYTES).map_or(0.0, |fastest| {
+            let mut fastest = fastest.lock().expect("nothing panics under this lock");
+            *fastest = took.min(*fastest);
+            (took - *fastest).div_duration_f64(QUEUED.0.max(*fastest * QUEUED.1) - *fastest)
+        })
     }
 
     /// The most full chunks that it will ever admit at once.
@@ -71,9 +94,14 @@ impl Permit<'_> {
         let (window, cost) = (self.window, self.permit.num_permits());
         let mut bytes = window.bytes.lock().expect("nothing panics under this lock");
         let took = start.elapsed();
-        if took < PROMPT {
-            let growth = if 4 * took < PROMPT { 3 } else { 1 };
-            let more = (growth * cost).min(window.most_bytes - *bytes);
+        let queued = window.queued(cost, took);
+        if took < PROMPT && (queued < 1.0 || *bytes <= FIRST_BYTES) {
+            let more = match queued {
+                ..0.25 if 4 * took < PROMPT => 3 * cost,
+                ..0.5 => cost,
+                _ => cost / 4,
+            };
+            let more = more.min(window.most_bytes - *bytes);
             window.free.add_permits(more);
             *bytes += more;
         } else {
@@ -108,6 +136,32 @@ mod tests {
         join_all((0..200).map(async |_| window.admit(MIB as u64).await.carry(transfer()).await))
             .await;
         slowest.get()
+    }
+
+    /// How long each of 5,000 small writes takes, if nodes work so long on `each`, `far` away.
+    async fn small_writes(each: Duration, far: Duration) -> Vec<Duration> {
+        let (window, nodes) = (Window::for_writes(32 * MIB, MIB), Semaphore::new(1));
+        let transfer = async || {
+            let start = Instant::now();
+            tokio::time::sleep(far).await;
+            let _turn = nodes.acquire().await.unwrap();
+            tokio::time::sleep(each).await;
+            start.elapsed()
+        };
+        let writes = (0..5000).map(async |_| window.admit(1).await.carry(transfer()).await);
+        join_all(writes).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn small_writes_do_not_queue_for_a_second_and_distance_narrows_no_window() {
+        let [each, busy, far] = [1, 4, 900].map(Duration::from_millis);
+        let times = small_writes(busy, Duration::ZERO).await;
+        assert!(times.iter().all(|took| *took < Duration::from_secs(1)));
+
+        let start = Instant::now();
+        small_writes(each, far).await;
+        // Ten rounds of 512, and three to open.
+        assert!(start.elapsed() < 14 * far, "{:?}", start.elapsed());
     }
 
     #[tokio::test(start_paused = true)]
