@@ -2,6 +2,7 @@
 
 mod beside;
 mod bulk;
+mod small;
 
 use std::path::Path;
 use std::str::FromStr;
@@ -46,6 +47,8 @@ struct Row {
 enum Kind {
     /// One large file: its speed, and what it costs the nodes
     Bulk(bulk::Bulk),
+    /// A folder of small files: how many `put` saves a second, and what each costs
+    Small(small::Small),
     /// Reads in calm, and beside writes at a set pace
     Beside(beside::Beside),
 }
@@ -82,6 +85,7 @@ impl Playable for Row {
     fn play_on(&self, stage: &Stage, tally: &mut Tally) -> Result<()> {
         match &self.kind {
             Kind::Bulk(row) => row.play(stage, tally),
+            Kind::Small(row) => row.play(stage, tally),
             Kind::Beside(row) => row.play(stage, tally),
         }
     }
