@@ -105,6 +105,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [files.md](files.md) | Links, manifests, folders and resuming. |
 | [names.md](names.md) | Names and their versions, editing a folder that is only in the network, and how a gateway follows them. |
 | [ingest.md](ingest.md) | What limits writing. |
+| [small-files.md](small-files.md) | Spares fetch small chunks in bundles, a node stores them in groups, and `put` keeps its queues short. |
 | [write-path.md](write-path.md) | A write asks for room first, looks again if it was slow, and goes round what it cannot reach; `put` waits. |
 | [bugs/purge-freezes-nodes.md](bugs/purge-freezes-nodes.md) | A large purge froze every node. |
 | [suspects.md](suspects.md) | Naming who brings chunks under a revoked grant. |

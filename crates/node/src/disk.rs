@@ -96,6 +96,10 @@ impl Disk {
             DiskOp::Get(address) => {
                 self.on_chunks(id, &self.readers, move |c| c.get(address).map(Done::Chunk));
             }
+            // Readers should not wait behind so many seeks.
+            DiskOp::GetEach(chunks) => self.on_chunks(id, &self.writers, move |c| {
+                Ok(Done::Chunks(chunks.into_iter().map(|address| c.get(address).ok()).collect()))
+            }),
             DiskOp::Scrub(address) => {
                 let (turn, chunks) = (self.scrubber.clone(), self.chunks.clone());
                 let (read, finish) = (move || chunks.get(address), self.finish.clone());

@@ -127,7 +127,9 @@ pub enum DiskOp {
     Put { address: Address, chunk: Chunk },
     /// Reads a chunk and checks it against its address. Gives [`Done::Chunk`].
     Get(Address),
-    /// The same, but nobody waits for it. A driver may put it off to spare the disk.
+    /// The same for several small chunks, for which no reader waits. Gives [`Done::Chunks`].
+    GetEach(Vec<Address>),
+    /// The same for one, but nobody waits for it. A driver may put it off to spare the disk.
     Scrub(Address),
     /// Reads and checks a range of a chunk. Gives [`Done::Slice`].
     GetSlice { address: Address, range: Range<u32> },
@@ -154,6 +156,8 @@ pub enum Done {
     Durable,
     Entries(Vec<Entry>),
     Chunk(Chunk),
+    /// For each in turn. None if it could not be read.
+    Chunks(Vec<Option<Chunk>>),
     Slice(Slice),
     Stamp(Stamp),
     Voucher(Box<Voucher>),

@@ -194,6 +194,10 @@ impl Disk {
             DiskOp::Get(address) | DiskOp::Scrub(address) => {
                 return self.get(&address).cloned().map(Done::Chunk);
             }
+            DiskOp::GetEach(chunks) => {
+                let read = chunks.iter().map(|address| self.get(address).ok().cloned());
+                return Ok(Done::Chunks(read.collect()));
+            }
             DiskOp::GetSlice { address, range } => return self.slice(address, &range),
             DiskOp::Stat(chunks) => {
                 let len = |address| Some(self.files.get(address)?.chunk.bytes.len() as u32);

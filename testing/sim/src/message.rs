@@ -10,7 +10,7 @@ use sectionstore_protocol::wire::{
     Call, MAX_CONTROL_BYTES, Note, NoteBody, Priority, Reply, Request, Response, Sending, custody,
     max_message_bytes,
 };
-use sectionstore_protocol::{Params, PublicKey, codec};
+use sectionstore_protocol::{Address, Params, PublicKey, codec};
 
 use crate::HostId;
 
@@ -100,7 +100,18 @@ pub struct Envelope {
 impl Envelope {
     /// Whether it asks for a copy of a chunk.
     pub fn is_fetch(&self) -> bool {
-        matches!(self.message.custody(), Some(custody::Request::Fetch { .. }))
+        self.message.custody().is_some_and(|request| request.fetch().is_some())
+    }
+
+    /// Whether it asks for a copy of `chunk`, alone or in a bundle.
+    pub fn fetches(&self, chunk: &Address) -> bool {
+        match self.message.custody() {
+            Some(custody::Request::Fetch { address, .. }) => address == chunk,
+            Some(custody::Request::FetchSpares { address, more }) => {
+                address == chunk || more.contains(chunk)
+            }
+            _ => false,
+        }
     }
 
     /// Whether it is part of a write or asks for a copy. Without these no chunk gets to a node.

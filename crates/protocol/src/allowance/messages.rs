@@ -4,7 +4,7 @@ use crate::wire::{Forwarded, Metered, ReadAnswer, Request, Response, custody};
 
 /// Whether `request` asks for a chunk's bytes.
 pub fn is_read(request: &Request) -> bool {
-    request.read().is_some() || matches!(request, Request::Custody(custody::Request::Fetch { .. }))
+    request.read().is_some() || matches!(request, Request::Custody(it) if it.fetch().is_some())
 }
 
 /// The bytes of a chunk that `response` brings a reader, if it is such a one. Proofs of a copy are
@@ -20,6 +20,10 @@ pub fn read_bytes(response: &Response) -> Option<u64> {
             Some(slice.encoded.len() as u64)
         }
         Response::Custody(custody::Response::Chunk(chunk)) => Some(chunk.bytes.len() as u64),
+        Response::Custody(custody::Response::Chunks { first, more }) => {
+            let all = more.iter().map(|(_, chunk)| chunk).chain([&**first]);
+            Some(all.map(|chunk| chunk.bytes.len() as u64).sum())
+        }
         _ => None,
     }
 }

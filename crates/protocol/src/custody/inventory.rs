@@ -26,7 +26,17 @@ pub struct HaveQueries {
 }
 
 impl HaveQueries {
-    pub fn ask(&mut self, cx: &mut Context, id: RequestId, from: Origin, chunks: Vec<Address>) {
+    pub fn ask(
+        &mut self,
+        cx: &mut Context,
+        storage: &Storage,
+        (id, from): (RequestId, Origin),
+        chunks: Vec<Address>,
+    ) {
+        // A publisher asks so about all of its new files, and no file could change the answer.
+        if !chunks.iter().any(|chunk| storage.catalog.holds(chunk)) {
+            return cx.out.reply(id, Response::Held(vec![false; chunks.len()]).into());
+        }
         let theirs = self.open.values().filter(|(_, asker, _)| asker.source() == from.source());
         let is_full = self.open.len() >= MAX_OPEN || theirs.count() >= MAX_OPEN_FOR_A_SOURCE;
         let own = self.open.values().filter(|(_, asker, _)| asker.key == from.key);

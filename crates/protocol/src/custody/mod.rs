@@ -15,7 +15,7 @@
 //! Repair is level-triggered: a node compares what it wants with what its neighbours have, and pulls
 //! the difference. Events only make it look sooner.
 //!
-//! The other parts: `serve` and `inventory` answer requests, with bytes or "not here". `refusers` is
+//! The other parts: `serve`, `companions` and `inventory` answer requests, with bytes or "not here". `refusers` is
 //! how an elder finds that an adult will not store, and `absence` says if a disk may be full only for
 //! now. `bringers` notes who brings chunks under a revoked grant. `catalog` knows which chunks the node has or has heard of, and `storage` owns it and the work
 //! on the disk. This file hands
@@ -24,6 +24,7 @@
 mod absence;
 mod bringers;
 mod catalog;
+mod companions;
 mod flags;
 mod inventory;
 mod neighbours;
@@ -42,6 +43,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use companions::Companions;
 use inventory::HaveQueries;
 pub use refusers::ForwardedWrite;
 use refusers::Refusers;
@@ -58,7 +60,7 @@ use crate::disk::{DiskResult, Done, VoucherId};
 use crate::history::{Generation, Intent, Join, Section};
 use crate::io::{CallId, CallResult, Context, DiskId, Origin, Part, RequestId, earliest};
 use crate::voucher::{MAX_VOUCHED, Voucher};
-use crate::wire::custody::{PAGE, Request, Response, Stats};
+use crate::wire::custody::{Need, PAGE, Request, Response, Stats};
 use crate::wire::{self, Refusal};
 use crate::{Address, PublicKey, Time};
 
@@ -83,6 +85,7 @@ pub struct Custody {
     nonces: Nonces,
     storage: Storage,
     server: Server,
+    companions: Companions,
     inventory: HaveQueries,
     /// While the node is a member.
     repair: Option<Box<Repair>>,
@@ -102,6 +105,7 @@ impl Custody {
             nonces,
             storage: Storage::new(limits.capacity, chunks),
             server: Server::new(limits.upload),
+            companions: Companions::default(),
             inventory: HaveQueries::default(),
             repair: None,
             refusers: Refusers::default(),
@@ -134,6 +138,11 @@ impl Custody {
     pub fn with_join(mut self, join: Join) -> Self {
         self.release.courier.join = Some(join.into());
         self
+    }
+
+    /// For a simulation whose few bytes stand for a large chunk, which would travel in no bundle.
+    pub fn simulate_large_chunks(&mut self) {
+        self.storage.has_stand_ins = true;
     }
 
     /// The node has caught up after its start, or its section has changed since.
@@ -209,14 +218,19 @@ impl Custody {
                 (address, RequestKind::Keep(chunk, Shown::Voucher(voucher)))
             }
             wire::Request::Custody(Request::Fetch { address, need }) => {
-                (address, RequestKind::Copy(need))
+                (address, RequestKind::Copy(need, Vec::new()))
+            }
+            wire::Request::Custody(Request::FetchSpares { address, more }) => {
+                // What a stranger may read is decided for one chunk at a time.
+                let more = if cx.section.knows(&from.key) { more } else { Vec::new() };
+                (address, RequestKind::Copy(Need::Spare, more))
             }
             wire::Request::Custody(Request::Stamp { address }) => (address, RequestKind::Stamp),
             wire::Request::Custody(Request::LostStamp { address }) => {
                 (address, RequestKind::LostStamp)
             }
             wire::Request::Custody(Request::Has { chunks }) if chunks.len() <= PAGE => {
-                return self.inventory.ask(cx, id, from, chunks);
+                return self.inventory.ask(cx, &self.storage, (id, from), chunks);
             }
             other => {
                 let response = self.respond(cx, from.key, other);
@@ -364,13 +378,18 @@ impl Custody {
 
     /// Whether this work on the disk is custody's.
     pub fn awaits_disk(&self, id: DiskId) -> bool {
-        self.storage.awaits(id) || self.inventory.awaits(id) || self.release.courier.awaits_disk(id)
+        self.storage.awaits(id)
+            || self.companions.awaits(id)
+            || self.inventory.awaits(id)
+            || self.release.courier.awaits_disk(id)
     }
 
     /// Work on the disk has ended.
     pub fn handle_disk(&mut self, cx: &mut Context, id: DiskId, result: DiskResult) {
         if self.inventory.awaits(id) {
             return self.inventory.finish(cx, &mut self.storage, id, result);
+        } else if self.companions.awaits(id) {
+            return self.companions.finish(cx, &self.storage.catalog, id, result);
         } else if self.release.courier.awaits_disk(id) {
             return self.release.courier.handle_disk(cx, &self.release.peers, id, result);
         }
@@ -409,6 +428,10 @@ impl Custody {
                 let place = self.repair.as_ref().map(|repair| &repair.neighbours);
                 self.server.ask(cx, &mut self.storage, place, question.clone());
             }
+            (
+                Purpose::Answer(Question { id, asks: RequestKind::Copy(_, more), .. }),
+                Ok(Done::Chunk(first)),
+            ) if !more.is_empty() => self.companions.send(cx, *id, first, more.clone()),
             (Purpose::Answer(question), result) => {
                 let is_keeper = |repair: &Repair| repair.neighbours.is_keeper(&job.address);
                 if matches!(job.work, Work::Store(_))

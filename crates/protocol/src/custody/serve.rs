@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use super::catalog::Known;
+use super::companions;
 use super::neighbours::{Neighbour, Neighbours};
 use super::room::Watermark;
 use super::storage::{Job, Purpose, Question, RequestKind, Shown, Storage, Work};
@@ -51,16 +52,16 @@ impl Server {
         cx: &mut Context,
         storage: &mut Storage,
         place: Option<&Neighbours>,
-        question: Question,
+        mut question: Question,
     ) {
         let work = self.work_for(cx, storage, place, &question);
-        let (Ok(Some(_)), &RequestKind::Copy(need)) = (&work, &question.asks) else {
+        let (Ok(Some(_)), RequestKind::Copy(need, more)) = (&work, &mut question.asks) else {
             return begin(cx, storage, question, work);
         };
         let asker = cx.section.member_with(&question.from.key);
         let newcomer = asker.filter(|(_, member)| member.role == Role::Newcomer);
-        let rank = (need, newcomer.map(|(address, member)| (member.since, *address)));
-        let len = storage.catalog.get(&question.address).map_or(0, |known| known.len);
+        let rank = (*need, newcomer.map(|(address, member)| (member.since, *address)));
+        let len = companions::keep_allowed(cx, &storage.catalog, &question.address, more);
         let (id, party) = (question.id, Party::of(cx.section, question.from));
         let uplink = &mut self.uplinks[usize::from(matches!(party, Party::Stranger(_)))];
         if !uplink.push(Waiting { question, party, rank, len, since: cx.now }) {
@@ -170,7 +171,7 @@ impl Server {
                 admit_new(cx, storage, place, from, (address, chunk))?;
                 Work::Store(Chunk::clone(chunk))
             }
-            RequestKind::Stamp | RequestKind::Copy(_) => Work::Check,
+            RequestKind::Stamp | RequestKind::Copy(..) => Work::Check,
             RequestKind::LostStamp => Work::Recall,
             RequestKind::Keep(..) if expected => Work::Check,
             RequestKind::Keep(chunk, shown) => {
@@ -234,7 +235,7 @@ pub fn answer(cx: &mut Context, storage: &Storage, question: &Question, result: 
             let slice = cut(question.address, &bytes, range);
             slice.map_or(custody::Response::Missing, custody::Response::Proof).into()
         }
-        (RequestKind::Copy(_), Ok(Done::Chunk(chunk))) => {
+        (RequestKind::Copy(..), Ok(Done::Chunk(chunk))) => {
             custody::Response::Chunk(chunk.into()).into()
         }
         (RequestKind::Stamp, Ok(Done::Chunk(chunk))) => {
@@ -307,7 +308,7 @@ fn absent(cx: &Context, storage: &Storage, Question { address, asks, .. }: &Ques
         RequestKind::Read(_) => Response::Absent,
         RequestKind::Receipt { .. } => lacks(cx, storage, u64::MAX),
         RequestKind::Proof(_)
-        | RequestKind::Copy(_)
+        | RequestKind::Copy(..)
         | RequestKind::Keep(..)
         | RequestKind::Stamp
         | RequestKind::LostStamp => custody::Response::Missing.into(),

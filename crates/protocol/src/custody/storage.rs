@@ -92,10 +92,14 @@ pub struct Question {
 #[derive(Clone, Debug)]
 pub enum RequestKind {
     Read(Option<Range<u32>>),
-    Receipt { nonce: Hash, chunk: Option<Box<Chunk>> },
+    Receipt {
+        nonce: Hash,
+        chunk: Option<Box<Chunk>>,
+    },
     Keep(Box<Chunk>, Shown),
     Proof(Range<u32>),
-    Copy(Need),
+    /// With the chunks that are to go with it.
+    Copy(Need, Vec<Address>),
     Stamp,
     LostStamp,
 }
@@ -201,6 +205,8 @@ pub struct Storage {
     pub lacks_proofs: bool,
     /// Whether the disk was last measured to have room for a chunk. Other files may have filled it before this start.
     pub disk_has_room: bool,
+    /// See [`Custody::simulate_large_chunks`](super::Custody::simulate_large_chunks).
+    pub has_stand_ins: bool,
     undeleted: Undeleted,
     aside: SetAside,
     purged: Purged,

@@ -159,7 +159,7 @@ mod tests {
 
     fn ask(uplink: &mut Uplink, since: Time, asker: usize, rank: Rank) {
         let (id, key) = (RequestId(asker as u64), PublicKey([asker as u8; 32]));
-        let (from, asks) = (Origin { key, ip: None }, RequestKind::Copy(rank.0));
+        let (from, asks) = (Origin { key, ip: None }, RequestKind::Copy(rank.0, Vec::new()));
         let question = Question { id, from, address: Address([0; 32]), asks };
         assert!(uplink.push(Waiting { question, party: Party::Member(key), rank, len: MB, since }));
     }

@@ -222,6 +222,11 @@ fn every_variant_of_what_is_sent_or_stored_has_its_committed_bytes() {
         crate::history::Summons::new(&cast.network, cast.root(), key("node", 1).public(), slot);
     let requests = [ages, wire::Request::Knock, wire::Request::ConsentTo(summons)];
     check(fixtures, "requests-6", &requests);
+    let more = vec![(ADDRESS, parts.chunk())];
+    let fetch = custody::Request::FetchSpares { address: ADDRESS, more: vec![ADDRESS] };
+    check(fixtures, "bundle-requests", &[fetch]);
+    let bundle = custody::Response::Chunks { first: parts.chunk().into(), more };
+    check(fixtures, "bundles", &[bundle]);
     check(fixtures, "classed-reads", &messages::classed_reads(&parts));
     check(fixtures, "metered-answers", &messages::metered_answers(&parts));
     let age = wire::VersionAge { number: 3, age: std::time::Duration::from_millis(1500) };

@@ -261,6 +261,9 @@ impl Node {
 }
 
 fn gives_bytes(request: &Request) -> bool {
-    use custody::Request::{Fetch, Prove};
-    matches!(request, Request::Read { .. } | Request::Custody(Prove { .. } | Fetch { .. }))
+    use custody::Request::{Fetch, FetchSpares, Prove};
+    matches!(
+        request,
+        Request::Read { .. } | Request::Custody(Prove { .. } | Fetch { .. } | FetchSpares { .. })
+    )
 }

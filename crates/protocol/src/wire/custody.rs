@@ -9,7 +9,7 @@ use super::Priority;
 use crate::chunk::{Chunk, Slice};
 use crate::history::Join;
 use crate::voucher::Voucher;
-use crate::{Address, Hash, Prefix, Release, Share, Stamp};
+use crate::{Address, Hash, Params, Prefix, Release, Share, Stamp};
 
 /// The most addresses in one message: 70 KB, which takes a slow link a few seconds.
 pub const PAGE: usize = 2048;
@@ -22,6 +22,13 @@ pub(crate) const TIME_TO_LIST: Duration = Duration::from_millis(40);
 pub(crate) const LONGEST_HOLD: Duration = Duration::from_secs(3);
 /// The longest range that a node proves.
 pub const MAX_PROOF_BYTES: u32 = 16 * 1024;
+/// The most chunks that travel with the first in a [`Response::Chunks`].
+pub const MAX_COMPANIONS: usize = 15;
+
+/// The most bytes of chunks in a [`Response::Chunks`]: a quarter of a full chunk, and well within a message.
+pub fn bundle_bytes(params: &Params) -> u32 {
+    (params.chunk_bytes() / 4).min(super::MAX_CONTROL_BYTES / 2) as u32
+}
 
 /// A question about chunks. Offers, complaints and questions about a share are heard only from
 /// members.
@@ -78,6 +85,13 @@ pub enum Request {
     /// Who has brought the latest chunks that the node has taken under a revoked grant, and that it knew of
     /// fewer than four copies of? Gives [`Response::Brought`].
     Bringers,
+    /// A [`Request::Fetch`] of `address` for a spare, who would take these small chunks too. A member may get
+    /// [`Response::Chunks`] in the place of [`Response::Chunk`]. From protocol 6.
+    FetchSpares {
+        address: Address,
+        #[serde(deserialize_with = "crate::codec::at_most::<MAX_COMPANIONS, _, _>")]
+        more: Vec<Address>,
+    },
 }
 
 /// Why a chunk is fetched, the most pressing first.
@@ -95,6 +109,15 @@ pub enum Need {
 }
 
 impl Request {
+    /// The chunk that it fetches, or the first of them, and why.
+    pub fn fetch(&self) -> Option<(Address, Need)> {
+        match *self {
+            Self::Fetch { address, need } => Some((address, need)),
+            Self::FetchSpares { address, .. } => Some((address, Need::Spare)),
+            _ => None,
+        }
+    }
+
     /// Where this request and its reply stand on the link.
     pub fn priority(&self) -> Priority {
         match self {
@@ -106,6 +129,7 @@ impl Request {
             Self::Misses { .. } | Self::StoreVouched { .. } => Priority::Urgent,
             Self::Fetch { need: Need::Urgent { .. }, .. } | Self::Store { .. } => Priority::Urgent,
             Self::Fetch { .. } | Self::List { .. } | Self::Lost { .. } => Priority::Spare,
+            Self::FetchSpares { .. } => Priority::Spare,
             Self::Prove { .. } | Self::Stamp { .. } | Self::LostStamp { .. } => Priority::Scrub,
             Self::Vouch { .. } | Self::Bringers => Priority::Scrub,
         }
@@ -156,6 +180,13 @@ pub enum Response {
         #[serde(deserialize_with = "crate::codec::at_most::<MAX_BROUGHT, _, _>")]
         Vec<(Address, Address)>,
     ),
+    /// The chunk that a [`Request::FetchSpares`] asks for, and any of the others, within [`bundle_bytes`].
+    /// From protocol 6.
+    Chunks {
+        first: Box<Chunk>,
+        #[serde(deserialize_with = "crate::codec::at_most::<MAX_COMPANIONS, _, _>")]
+        more: Vec<(Address, Chunk)>,
+    },
 }
 
 impl From<Response> for super::Response {

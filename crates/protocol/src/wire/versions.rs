@@ -6,7 +6,7 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{Call, Note, Refusal, Reply, Response};
+use super::{Call, Note, Refusal, Reply, Request, Response, custody};
 use crate::codec::{self, Malformed};
 
 /// A message whose bytes may depend on the protocol that its connection has agreed on.
@@ -24,13 +24,21 @@ pub trait Versioned: Serialize + DeserializeOwned {
 
 /// The first protocol whose reads have classes, and whose nodes name their allowance when they refuse.
 const CLASSES: u32 = 6;
+/// The first in which a spare fetches several chunks at once.
+const BUNDLES: u32 = 6;
 
 impl Versioned for Call {
     fn encode_in(&self, protocol: u32) -> Vec<u8> {
-        if protocol >= CLASSES || self.request.class().is_none() {
-            return codec::encode(self);
-        }
-        codec::encode(&Self { known: self.known, request: self.request.clone().without_class() })
+        let request = match self.request {
+            Request::ReadAs(_) if protocol < CLASSES => self.request.clone().without_class(),
+            Request::Custody(custody::Request::FetchSpares { address, .. })
+                if protocol < BUNDLES =>
+            {
+                custody::Request::Fetch { address, need: custody::Need::Spare }.into()
+            }
+            _ => return codec::encode(self),
+        };
+        codec::encode(&Self { known: self.known, request })
     }
 }
 
@@ -52,7 +60,16 @@ impl Versioned for Note {}
 mod tests {
     use super::*;
     use crate::Address;
-    use crate::wire::{Class, Left, Request};
+    use crate::wire::{Class, Left};
+
+    #[test]
+    fn protocol_5_is_asked_only_for_the_first_chunk_of_a_bundle() {
+        let call = |it: custody::Request| Call { known: Default::default(), request: it.into() };
+        let (address, more) = (Address([1; 32]), vec![Address([2; 32])]);
+        let new = call(custody::Request::FetchSpares { address, more });
+        let old = call(custody::Request::Fetch { address, need: custody::Need::Spare });
+        assert_eq!([5, 6].map(|it| new.encode_in(it)), [&old, &new].map(codec::encode));
+    }
 
     #[test]
     fn protocol_5_gets_plain_reads_and_hears_busy_of_an_allowance() {

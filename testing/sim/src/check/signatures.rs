@@ -96,6 +96,10 @@ impl Signatures<'_> {
             Response::Custody(custody::Response::Chunk(chunk)) => {
                 self.chunk(&Address::of_chunk(&chunk.bytes), chunk)
             }
+            Response::Custody(custody::Response::Chunks { first, more }) => {
+                more.iter().try_for_each(|(address, chunk)| self.chunk(address, chunk))?;
+                self.chunk(&Address::of_chunk(&first.bytes), first)
+            }
             other => has_no_garbage(other),
         }
     }

@@ -20,7 +20,15 @@ impl Liar for Corrupter {
             wrong[cx.rng.usize(..content.len())] ^= 1;
             *content = wrong.into();
         }
+        if let Response::Custody(custody::Response::Chunks { more, .. }) = &mut reply.response {
+            more.iter_mut()
+                .for_each(|(_, chunk)| chunk.bytes = [&chunk.bytes, &[0][..]].concat().into());
+        }
         Some(reply)
+    }
+
+    fn sends_bundles(&self) -> bool {
+        true
     }
 
     fn keeps_chunks(&self) -> bool {
@@ -38,6 +46,10 @@ impl Liar for Trickler {
             cx.delay = self.0;
         }
         Some(reply)
+    }
+
+    fn sends_bundles(&self) -> bool {
+        true
     }
 
     fn keeps_chunks(&self) -> bool {
@@ -93,7 +105,9 @@ impl Liar for Refuser {
 fn content(response: &mut Response) -> Option<&mut Bytes> {
     match response {
         Response::Whole(bytes) => Some(bytes),
-        Response::Custody(custody::Response::Chunk(chunk)) => Some(&mut chunk.bytes),
+        Response::Custody(
+            custody::Response::Chunk(chunk) | custody::Response::Chunks { first: chunk, .. },
+        ) => Some(&mut chunk.bytes),
         Response::Slice(slice) | Response::Custody(custody::Response::Proof(slice)) => {
             Some(&mut slice.encoded)
         }

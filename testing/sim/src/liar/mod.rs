@@ -41,6 +41,12 @@ pub trait Liar: std::fmt::Debug {
     fn keeps_chunks(&self) -> bool {
         true
     }
+
+    /// If not, it and its node hear a fetch of several chunks as one of the first, as a node of protocol 5 does.
+    /// So no chunk gets past it as another's companion.
+    fn sends_bundles(&self) -> bool {
+        false
+    }
 }
 
 /// What a liar has to work with, for the length of one message.

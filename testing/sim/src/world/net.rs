@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sectionstore_protocol::io::{CallError, CallId, NetOp, Origin, RequestId};
-use sectionstore_protocol::wire::{Call, Note, NoteBody, Priority, Reply, Request, note_timeout};
+use sectionstore_protocol::wire::{
+    Call, Note, NoteBody, Priority, Reply, Request, custody, note_timeout,
+};
 use sectionstore_protocol::{Peer, PublicKey, Time, codec, consensus};
 
 use super::{Event, World, require};
@@ -378,11 +380,18 @@ impl World {
     pub(super) fn arrive(&mut self, envelope: Envelope) {
         let host = self.host(envelope.to);
         self.end_note(&envelope, host.process.is_some() && host.key == envelope.receiver);
-        let Envelope { from, to, kind, priority, message, sender, receiver, call, short, .. } =
-            envelope;
+        let Envelope {
+            from, to, kind, priority, mut message, sender, receiver, call, short, ..
+        } = envelope;
         let (now, life, host) = (self.now, self.host(from).life, self.host_mut(to));
         let Some(process) = host.process.as_mut().filter(|_| host.key == receiver) else { return };
         process.note_connection(now, from, life, &sender);
+        if host.liar.as_ref().is_some_and(|liar| !liar.sends_bundles())
+            && let Message::Call(Call { request: Request::Custody(request), .. }) = &mut message
+            && let Some((address, need)) = request.fetch()
+        {
+            *request = custody::Request::Fetch { address, need };
+        }
         let (lie, delay) = match host.liar {
             Some(_) => self.lie(to, |liar, cx| liar.hear(cx, sender, &message)),
             None => (None, Duration::ZERO),

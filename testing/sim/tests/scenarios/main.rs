@@ -7,6 +7,7 @@
 mod abroad;
 mod allowances;
 mod blackouts;
+mod bundles;
 mod bursts;
 mod busy_names;
 mod capacity;

@@ -1,6 +1,7 @@
 //! Volunteers that switch their machines off at night.
 
-use sectionstore_sim::{HostId, World, secs};
+use sectionstore_protocol::wire::custody;
+use sectionstore_sim::{Envelope, HostId, World, secs};
 
 use crate::words::*;
 
@@ -16,7 +17,11 @@ fn night(world: &mut World, sleepers: &mut [HostId]) -> u64 {
     world.run_until("all are adults", secs(60), |w| sleepers.iter().all(|n| w.is_adult(*n)));
     world.run_for(secs(600));
     world.await_repair();
-    fetches.count() as u64
+    let chunks_in = |call: &Envelope| match call.message.custody() {
+        Some(custody::Request::FetchSpares { more, .. }) => 1 + more.len() as u64,
+        _ => 1,
+    };
+    fetches.take().iter().map(chunks_in).sum()
 }
 
 #[test]

@@ -426,7 +426,7 @@ fn a_spare_that_is_on_its_way_is_asked_for_anew_once_a_holder_needs_it() {
     // Links that are full of more pressing things never get round to a spare.
     world.drop_messages(|envelope| {
         let Some(Request::Custody(request)) = envelope.message.request() else { return false };
-        matches!(request, custody::Request::Fetch { need: custody::Need::Spare, .. })
+        matches!(request.fetch(), Some((_, custody::Need::Spare)))
     });
     for node in neighbourhood(&world, 3) {
         remove(&mut world, &[node]);

@@ -837,7 +837,7 @@ fn a_voucher_does_not_let_a_thief_put_its_stamp_on_a_chunk_that_neighbours_have(
     let chunk = Chunk { stamp: stolen.stamp(world.network(), address), ..chunk };
     let store = store_vouched(address, chunk, voucher);
 
-    world.drop_messages(|it| matches!(it.message.custody(), Some(custody::Request::Fetch { .. })));
+    world.drop_messages(|it| it.is_fetch());
     let unheard = world
         .drop_messages(|it| matches!(it.message.custody(), Some(custody::Request::Compare { .. })));
     let newcomer = world.add_node_under(Prefix::of(&address, 12));
@@ -936,7 +936,7 @@ fn a_voucher_does_not_let_a_thief_put_its_stamp_on_a_keeper_that_is_cut_off() {
     let chunk = Chunk { stamp: stolen.stamp(world.network(), address), ..chunk };
     let store = store_vouched(address, chunk, voucher);
 
-    world.drop_messages(|it| matches!(it.message.custody(), Some(custody::Request::Fetch { .. })));
+    world.drop_messages(|it| it.is_fetch());
     world
         .drop_messages(|it| matches!(it.message.custody(), Some(custody::Request::Compare { .. })));
     let newcomer = world.add_node_under(Prefix::of(&address, 12));

@@ -34,6 +34,7 @@ use sectionstore_protocol::{
 use sectionstore_sim::liar::{Liar, Lies, NeverReady};
 use sectionstore_sim::{Batch, Detail, Direction, Fate, Message, Setup, World, chaos, secs};
 
+use crate::bundles::{SpoilsCompanions, write_and_spread};
 use crate::names::{head, name_under, publish};
 use crate::refounding::{replace, summon};
 use crate::revocation::revoke;
@@ -140,6 +141,16 @@ fn forge_for_a_fellow() {
     }
     world.run_for(secs(2));
     assert_eq!(world.disk(fellow).used_bytes(), 0);
+}
+
+/// A holder spoils the stamps of the chunks that go with the first to a spare.
+fn forge_a_companion() {
+    let mut world = world();
+    let spoils = SpoilsCompanions(|more| {
+        more.iter_mut().for_each(|(_, chunk)| chunk.stamp.signature = chunk.stamp.grant);
+    });
+    world.corrupt(world.nodes()[7], spoils);
+    write_and_spread(&mut world, 200, 64);
 }
 
 /// Liars are members, and only an outsider gets to the checks of a join.
@@ -448,6 +459,7 @@ fn every_signature_check_refuses_something() {
     forge_a_stamp();
     forge_a_grant_for_reading();
     forge_for_a_fellow();
+    forge_a_companion();
     pose_as_a_node();
     forge_a_voucher();
     forge_a_complaint();

@@ -132,10 +132,7 @@ fn miss_a_write(world: &mut World) -> [Vec<Priority>; 2] {
         e.from == late && e.is_fetch() || e.from == client && e.to == late && e.kind == Kind::Write
     });
     let complaints = world.record(is_complaint);
-    let fetches = world.record(move |e| {
-        let is_asked = |it: &custody::Request| matches!(it, custody::Request::Fetch { address: asked, .. } if *asked == address);
-        e.from != late && e.message.custody().is_some_and(is_asked)
-    });
+    let fetches = world.record(move |e| e.from != late && e.fetches(&address));
     world.write(client, chunk).unwrap();
     world.run_for(secs(15));
     [complaints, fetches].map(|calls| calls.take().iter().map(|e| e.priority).collect())

@@ -3,7 +3,7 @@
 use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::history::Intent;
 use sectionstore_protocol::node::Standing;
-use sectionstore_protocol::wire::custody::Request::{Fetch, Prove};
+use sectionstore_protocol::wire::custody::Request::Prove;
 use sectionstore_protocol::wire::{NoteBody, custody};
 use sectionstore_protocol::{Address, Prefix};
 use sectionstore_sim::{Envelope, FilterId, HostId, Kind, Setup, World, secs};
@@ -230,9 +230,7 @@ fn a_leaver_does_not_go_on_the_proofs_of_successors_that_have_failed_since() {
     world.unfilter(others);
     // Only this chunk stays where it is.
     world.unfilter(copies);
-    world.drop_messages(
-        move |e| matches!(e.message.custody(), Some(Fetch { address, .. }) if *address == chunk),
-    );
+    world.drop_messages(move |e| e.fetches(&chunk));
     world.run_for(secs(120));
     assert!(world.is_adult(leaver));
 }
@@ -281,7 +279,8 @@ fn a_chunk_comes_back_if_the_only_adults_that_were_to_stay_fail() {
     passed.retain(|node| !successors.contains(node) && !keepers.contains(node));
     let stuck = passed.clone();
     let copies = world.drop_messages(move |e| {
-        stuck.contains(&e.from) && matches!(e.message.custody(), Some(Fetch { .. } | Prove { .. }))
+        stuck.contains(&e.from)
+            && (e.is_fetch() || matches!(e.message.custody(), Some(Prove { .. })))
     });
     passed.iter().for_each(|node| world.leave(*node));
     world.run_for(secs(30));

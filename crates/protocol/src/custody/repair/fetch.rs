@@ -8,11 +8,14 @@
 //! also be lost, and then a holder's chunk would wait for up to ten minutes. So the oldest transfer is
 //! *hedged* with a second request. If that overtakes it, all the old transfers are given up.
 //!
+//! A spare asks for small chunks in *bundles*, as a call costs both sides more than such a chunk does. The
+//! source is judged by the first alone. Its *companions* go back into the queue if they do not come, or are bad.
+//!
 //! A claim is only a neighbour's word. A chunk that only a few claim, all of whom have long
 //! delivered nothing, may not exist. It is still asked for, but nothing else waits for it.
 //! So it is however many claim it, if all of them keep denying what they have claimed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::fellows::Fellows;
@@ -23,7 +26,7 @@ use crate::custody::neighbours::{Neighbour, Neighbours};
 use crate::custody::storage::{Purpose, Storage, Work};
 use crate::io::{CallError, CallId, CallResult, Context, Part, said, time_under};
 use crate::network::{HOLDERS, RECEIPTS};
-use crate::wire::custody::{LONGEST_HOLD, Need, Request, Response};
+use crate::wire::custody::{LONGEST_HOLD, MAX_COMPANIONS, Need, Request, Response, bundle_bytes};
 use crate::wire::{self, Refusal};
 use crate::{Address, Params, Time};
 
@@ -86,11 +89,18 @@ fn copies_in(claims: &Flags) -> u8 {
 #[derive(Clone, Debug)]
 struct ChunkFetch {
     chunk: Address,
+    companions: Vec<Address>,
     group: Group,
     source: Address,
     began: Time,
     timeout: Duration,
     is_hedge: bool,
+}
+
+impl ChunkFetch {
+    fn chunks(&self) -> impl Iterator<Item = &Address> {
+        self.companions.iter().chain([&self.chunk])
+    }
 }
 
 /// How a neighbour has done as a source.
@@ -129,6 +139,9 @@ pub struct Fetcher {
     queue: BTreeMap<Group, Vec<Address>>,
     transfers: BTreeMap<CallId, ChunkFetch>,
     storing: BTreeSet<Address>,
+    /// Verified companions, each with its source. They go to the disk as if they came one by one, so that
+    /// they crowd out no reader, writer or holder's copy.
+    arrived: VecDeque<((Address, Chunk), Address)>,
     max_transfers: usize,
     /// As of the last plan. A spare whose transfer fails goes back into the queue regardless.
     takes_spares: bool,
@@ -164,6 +177,7 @@ impl Fetcher {
             queue: BTreeMap::new(),
             transfers: BTreeMap::new(),
             storing: BTreeSet::new(),
+            arrived: VecDeque::new(),
             max_transfers: (IN_FLIGHT.0 / params.chunk_bytes()).clamp(IN_FLIGHT.1, IN_FLIGHT.2),
             usual,
             rate,
@@ -192,6 +206,7 @@ impl Fetcher {
         let groups =
             self.queue.keys().chain(self.transfers.values().map(|transfer| &transfer.group));
         self.storing.is_empty()
+            && self.arrived.is_empty()
             && self.from_fellows.is_empty()
             && groups.into_iter().all(|group| group.copies == 0)
     }
@@ -211,8 +226,7 @@ impl Fetcher {
         let willing = neighbours.flags(Neighbour::serves);
         let (wants, room) = (neighbours.wants(), storage.room());
         let can_wait = neighbours.can_wait();
-        let mut under_way: BTreeSet<_> = self.transfers.values().map(|t| t.chunk).collect();
-        under_way.extend(self.from_fellows.values().map(|(_, chunk)| *chunk));
+        let under_way = BTreeSet::from_iter(self.under_way(|_| true).copied());
         let denying = neighbours.iter().filter(|(source, _)| self.is_denying(source));
         let denying = Flags::from_iter(denying.map(|(_, source)| source.flag));
         self.queue.clear();
@@ -271,6 +285,14 @@ impl Fetcher {
         }
     }
 
+    /// The chunks that have been asked of fellows or of the `chosen` sources, and are not yet being stored.
+    fn under_way(&self, chosen: impl Fn(&Address) -> bool) -> impl Iterator<Item = &Address> {
+        let asked = self.transfers.values().filter(move |it| chosen(&it.source));
+        (asked.flat_map(ChunkFetch::chunks))
+            .chain(self.from_fellows.values().map(|(_, chunk)| chunk))
+            .chain(self.arrived.iter().map(|((chunk, _), _)| chunk))
+    }
+
     fn is_denying(&self, source: &Address) -> bool {
         self.sources.get(source).is_some_and(|source| source.denials >= DENIALS)
     }
@@ -293,9 +315,10 @@ impl Fetcher {
         let lost =
             |t: &ChunkFetch| neighbours.get(&t.source).is_none_or(|source| !source.answers());
         let ends = |t: &ChunkFetch| {
-            lost(t) || t.group.spare && is_urgent(t.chunk) && neighbours.is_adult()
+            lost(t) || t.group.spare && t.chunks().any(|it| is_urgent(*it)) && neighbours.is_adult()
         };
         self.transfers.extract_if(.., |_, t| ends(t)).for_each(|(id, _)| cx.out.cancel(id));
+        self.arrived.retain(|((chunk, _), _)| !is_urgent(*chunk));
         self.queue.clear();
         self.sources.retain(|source, _| neighbours.get(source).is_some());
         let is_stalled = |it: &Source| it.owes_since.is_some_and(|at| cx.now - at >= STALLED_AFTER);
@@ -310,31 +333,82 @@ impl Fetcher {
     }
 
     /// Starts as many transfers as the limits allow.
-    pub fn pump(&mut self, cx: &mut Context, storage: &Storage, neighbours: &Neighbours) {
+    pub fn pump(&mut self, cx: &mut Context, storage: &mut Storage, neighbours: &Neighbours) {
         self.paused_until.take_if(|until| *until <= cx.now);
         self.fellows.send_due(cx, &storage.catalog);
         self.ask_fellows(cx, storage);
         while self.paused_until.is_none()
             && let Some((group, source, neighbour)) = self.next(cx.now, neighbours)
         {
-            let chunks = self.queue.get_mut(&group).expect("it was just found");
-            let address = chunks.pop().expect("no group is empty");
-            if chunks.is_empty() {
-                self.queue.remove(&group);
-            }
-            self.planned.remove(&address);
+            let address = self.pop(&group);
             if !self.takes(storage, &group, &address) {
                 continue;
             }
-            let len = self.len_of(storage, &address);
-            let queued = if group.spare { 0 } else { len.max(LEAST_QUEUED_BYTES) * QUEUED };
+            let is_bundled = group.spare && !group.passing && neighbours.is_adult();
+            let companions =
+                if is_bundled { self.bundle(cx, storage, &group, &address) } else { Vec::new() };
+            let len = companions.iter().chain([&address]).map(|it| self.len_of(storage, it)).sum();
+            let queued = if group.spare { 0 } else { LEAST_QUEUED_BYTES.max(len) * QUEUED };
             let timeout = time_under(self.rate, (queued, TIMEOUT.1)).max(self.timeout(len));
             let began = cx.now;
-            let fetch =
-                ChunkFetch { chunk: address, group, source, began, timeout, is_hedge: false };
+            let fetch = ChunkFetch {
+                chunk: address,
+                companions,
+                group,
+                source,
+                began,
+                timeout,
+                is_hedge: false,
+            };
             self.send(cx, neighbours, neighbour, fetch);
         }
+        while (self.storing.is_empty() || self.has_place_for_a_spare())
+            && let Some((chunk, source)) = self.arrived.pop_front()
+        {
+            self.store(cx, storage, chunk, source);
+        }
         self.hedge(cx, neighbours);
+    }
+
+    fn has_place_for_a_spare(&self) -> bool {
+        self.transfers.len() + self.storing.len() < self.max_transfers * 2 / 3
+    }
+
+    /// Takes the chunks that are to travel with `first` out of its `group`.
+    fn bundle(
+        &mut self,
+        cx: &Context,
+        storage: &Storage,
+        group: &Group,
+        first: &Address,
+    ) -> Vec<Address> {
+        let (mut companions, mut bytes) = (Vec::new(), self.len_of(storage, first));
+        let mut room = self.room_left(storage, group).saturating_sub(footprint(bytes as u32));
+        while self.pauses == 0
+            && !storage.has_stand_ins
+            && companions.len() < MAX_COMPANIONS
+            && let Some(&next) = self.queue.get(group).and_then(|chunks| chunks.last())
+            && let len = self.len_of(storage, &next)
+            && bytes + len <= bundle_bytes(cx.network.params()).into()
+            && let Some(left) = room.checked_sub(footprint(len as u32))
+        {
+            self.pop(group);
+            if !storage.expects(&next) {
+                (bytes, room) = (bytes + len, left);
+                companions.push(next);
+            }
+        }
+        companions
+    }
+
+    fn pop(&mut self, group: &Group) -> Address {
+        let chunks = self.queue.get_mut(group).expect("it was just found");
+        let address = chunks.pop().expect("no group is empty");
+        if chunks.is_empty() {
+            self.queue.remove(group);
+        }
+        self.planned.remove(&address);
+        address
     }
 
     fn len_of(&self, storage: &Storage, chunk: &Address) -> u64 {
@@ -343,13 +417,17 @@ impl Fetcher {
 
     /// Whether `chunk` is still missing, and fits beside those that are on their way.
     fn takes(&self, storage: &Storage, group: &Group, chunk: &Address) -> bool {
+        !storage.expects(chunk)
+            && footprint(self.len_of(storage, chunk) as u32) <= self.room_left(storage, group)
+    }
+
+    fn room_left(&self, storage: &Storage, group: &Group) -> u64 {
         let needs = |chunk| footprint(self.len_of(storage, chunk) as u32);
         // Or else a few large chunks that are made up would keep all the room from the real ones.
-        let coming = self.transfers.values().filter(|it| !self.is_denying(&it.source));
-        let coming = coming.map(|it| &it.chunk).chain(self.from_fellows.values().map(|it| &it.1));
+        let coming = self.under_way(|source| !self.is_denying(source));
         let room =
             if group.as_holder { storage.room().free() } else { storage.room().for_spares() };
-        !storage.expects(chunk) && coming.chain([chunk]).map(needs).sum::<u64>() <= room
+        room.saturating_sub(coming.map(needs).sum())
     }
 
     /// Takes the chunks that [`Fellows`] can give out of the queue, and asks for them there.
@@ -394,7 +472,11 @@ impl Fetcher {
         let need = if group.spare || !all.is_adult() { Need::Spare } else { urgent };
         let need = if group.passing && all.is_adult() { Need::Passing } else { need };
         self.sources.entry(source).or_default().owes_since.get_or_insert(cx.now);
-        let call = to.call(cx, Request::Fetch { address, need }, timeout + LONGEST_HOLD);
+        let request = match &transfer.companions[..] {
+            [] => Request::Fetch { address, need },
+            more => Request::FetchSpares { address, more: more.to_vec() },
+        };
+        let call = to.call(cx, request, timeout + LONGEST_HOLD);
         self.unacknowledged.remove(&source);
         self.transfers.insert(call, transfer);
     }
@@ -417,7 +499,7 @@ impl Fetcher {
     fn give_up_old_transfers(&mut self, cx: &mut Context) {
         for (id, old) in self.transfers.extract_if(.., |_, t| cx.now - t.began >= STALLED_AFTER) {
             cx.out.cancel(id);
-            self.queue.entry(old.group).or_default().push(old.chunk);
+            self.queue.entry(old.group.clone()).or_default().extend(old.chunks());
         }
     }
 
@@ -443,7 +525,7 @@ impl Fetcher {
         let affordable = |group: &&Group| match (self.pauses, group.spare) {
             _ if !group.as_holder && !self.takes_spares => false,
             (1.., _) => in_flight == 0,
-            (0, true) => in_flight < self.max_transfers * 2 / 3 || !has_spare,
+            (0, true) => self.arrived.is_empty() && (self.has_place_for_a_spare() || !has_spare),
             (0, false) => in_flight < self.max_transfers,
         };
         let groups = |only| self.queue.keys().filter(affordable).map(move |group| (only, group));
@@ -483,16 +565,24 @@ impl Fetcher {
         neighbours: &Neighbours,
         (id, result): (CallId, CallResult),
     ) -> Result<(), Address> {
-        let Some(ChunkFetch { chunk: address, group, source, began, timeout, is_hedge }) =
-            self.transfers.remove(&id)
+        let Some(ChunkFetch {
+            chunk: address,
+            companions,
+            group,
+            source,
+            began,
+            timeout,
+            is_hedge,
+        }) = self.transfers.remove(&id)
         else {
             return Ok(());
         };
+        let response = self.take_companions(cx, (companions, &group, source), said(result));
         // A machine that has slept must not take that for the speed of its sources.
         let took = (cx.now - began).min(timeout);
         let busy_rest = REST.0.max(self.usual / 8);
         let record = self.sources.entry(source).or_default();
-        let (rest, outcome) = match said(result) {
+        let (rest, outcome) = match response {
             Ok(wire::Response::Custody(Response::Chunk(chunk)))
                 if chunk.verify(cx.network, address).is_ok() =>
             {
@@ -546,6 +636,29 @@ impl Fetcher {
         outcome
     }
 
+    /// Keeps the sound ones among the companions that were `asked` for, and puts the others back. Gives what
+    /// the source has said of the first chunk.
+    fn take_companions(
+        &mut self,
+        cx: &Context,
+        (asked, group, source): (Vec<Address>, &Group, Address),
+        response: Result<wire::Response, CallError>,
+    ) -> Result<wire::Response, CallError> {
+        let (response, mut sent) = match response {
+            Ok(wire::Response::Custody(Response::Chunks { first, more })) => {
+                (Ok(Response::Chunk(first).into()), BTreeMap::from_iter(more))
+            }
+            other => (other, BTreeMap::new()),
+        };
+        for address in asked {
+            match sent.remove(&address).filter(|it| it.verify(cx.network, address).is_ok()) {
+                Some(chunk) => self.arrived.push_back(((address, chunk), source)),
+                None => self.put_back(group.clone(), address),
+            }
+        }
+        response
+    }
+
     pub fn awaits_fellow(&self, id: CallId) -> bool {
         self.from_fellows.contains_key(&id)
     }
@@ -592,6 +705,7 @@ impl Fetcher {
         if durable {
             self.pauses = 0;
         } else if self.paused_until.is_none() {
+            self.arrived.clear();
             self.pauses = LONGEST_DISK_REST.min(self.pauses + 1);
             self.paused_until = Some(now + DISK_REST * if is_adult { 1 } else { self.pauses });
         }

@@ -267,9 +267,11 @@ impl Bench {
             download: Some(LINK.up * real_chunk * u64::from(stretch) / self.settings.weight()),
         };
         let nonces = Nonces::new(std::array::from_fn(|_| self.dice.u8(..)));
+        let mut custody = Custody::new(limits, node.disk.files().collect(), nonces);
+        custody.simulate_large_chunks();
         node.started = self.now;
         node.process = Some(Process {
-            custody: Custody::new(limits, node.disk.files().collect(), nonces),
+            custody,
             clock: (self.now, self.now),
             slowness: stretch,
             wakeful_until: self.now + WAKEFUL * stretch,
