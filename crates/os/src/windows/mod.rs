@@ -25,7 +25,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(1);
 
 /// Makes the names in `dir` durable. A folder opens only with this flag, and flushes only if it is
 /// open for writing. Some network and FAT drivers cannot flush one, and a user may not open `C:\` so.
-/// That is why [`rename`] does more.
+/// That is why [`begin_rename`] does more.
 pub fn sync_dir(dir: &Path) -> io::Result<()> {
     let cannot = [ERROR_ACCESS_DENIED, ERROR_INVALID_FUNCTION, ERROR_NOT_SUPPORTED];
     let dir = File::options().write(true).custom_flags(FILE_FLAG_BACKUP_SEMANTICS).open(dir);
