@@ -1,11 +1,11 @@
 # Many small files
 
 Spares fetch up to 16 small chunks in one call, and a node stores those that wait together with one sync of its folder. `put` narrows its window
-when small writes queue, as a write that takes a second asks its holders twice. A file of 16 KiB now costs the nodes about 30% less, and `put` saved 1.4 to 1.5 times as many a second:
+when small writes queue, as a write that takes a second asks its holders twice. By the medians of five noisy runs, a file of 16 KiB now costs the nodes 31% less, and `put` saves 1.5 times as many a second:
 **the aim of twice as many is missed.**
 
-All figures are of 16 nodes and `put` on four cores of a machine with a load average of 80 to 160, from optimised builds. Processor time counts until the last
-spare is made. Other work took part of those cores, so trust processor times to 15% and files a second much less. `lab writes small,loopback=16` is the same trial in memory.
+All figures are of 16 nodes and `put` on four cores of a machine with a load average of 45 to 160, from optimised builds. Processor time counts until the last
+spare is made. Other work took part of those cores, and one build's processor time varied by up to a factor of 1.9, so no single run shows anything. `lab writes small,loopback=16` is the same trial in memory.
 
 ## Where the time went
 
@@ -48,10 +48,13 @@ The load differed between those rows, so they overstate the window: later, with 
 | 8,000 in memory: 0.5.0 | 703, 637 | 16.1, 18.3 | 6.4, 6.7 | 1.3, 1.4 |
 | its nodes with the new `put` | 631, 635 | 17.3, 18.3 | 6.4, 6.8 | 1.4, 1.4 |
 | **all new** | 955, 956 | 12.9, 12.3 | 4.6, 4.4 | 1.2, 1.1 |
-| 4,000 on the disk: 0.5.0 | 441 | 13.4 | 10.6 | 1.5 |
-| **all new** | 454 | 13.1 | 7.8 | 1.2 |
+| 12,000 in memory: 0.5.0 | 1,117, 444, 604 | 19.0, 37.1, 28.4 | 5.1, 9.7, 7.5 | 0.9, 2.2, 1.5 |
+| **all new** | 638, 1,178, 978 | 27.4, 17.2, 18.2 | 7.0, 4.3, 4.6 | 1.8, 1.0, 1.2 |
+| 4,000 on the disk: 0.5.0 | 441, 409, 262 | 13.4, 14.6, 19.0 | 10.6, 11.3, 14.4 | 1.5, 2.0, 2.6 |
+| **all new** | 454, 645, 562 | 13.1, 10.4, 12.9 | 7.8, 7.4, 9.4 | 1.2, 1.3, 1.4 |
 
-When `put` ended, a file had 6.5 of its 11 copies, and 7.6 with 0.5.0. So part of its gain is spares that come after it, and the time until all copies is the fairer figure.
+When `put` ended, a file had 6.5 of its 11 copies, and about 7.5 with 0.5.0. So part of its gain is spares that come after it, and the time until all copies is the fairer figure.
+The best runs of the two builds are only 5% apart in files a second, and 16% in the nodes' time. An idle machine may well show less than the medians.
 
 ## Bundles
 
