@@ -25,7 +25,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(1);
 
 /// Makes the names in `dir` durable. A folder opens only with this flag, and flushes only if it is
 /// open for writing. Some network and FAT drivers cannot flush one, and a user may not open `C:\` so.
-/// That is why [`rename`] does more.
+/// That is why [`begin_rename`] does more.
 pub fn sync_dir(dir: &Path) -> io::Result<()> {
     let cannot = [ERROR_ACCESS_DENIED, ERROR_INVALID_FUNCTION, ERROR_NOT_SUPPORTED];
     let dir = File::options().write(true).custom_flags(FILE_FLAG_BACKUP_SEMANTICS).open(dir);
@@ -35,12 +35,11 @@ pub fn sync_dir(dir: &Path) -> io::Result<()> {
     }
 }
 
-/// Gives a file that is durable already another name, durably, in place of any file that has it.
+/// The part of [`crate::rename`] that comes before the sync of the folder.
 /// Flushing it under its new name makes NTFS write out its log up to the renaming.
-pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
+pub fn begin_rename(from: &Path, to: &Path) -> io::Result<()> {
     patiently(|| fs::rename(from, to))?;
-    patiently(|| File::options().write(true).open(to))?.sync_all()?;
-    crate::sync_parent(to)
+    patiently(|| File::options().write(true).open(to))?.sync_all()
 }
 
 fn patiently<T>(attempt: impl Fn() -> io::Result<T>) -> io::Result<T> {
