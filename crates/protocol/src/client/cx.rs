@@ -61,6 +61,8 @@ pub(super) struct Shared {
     pub nonces: Nonces,
     pub rng: fastrand::Rng,
     pub stats: Stats,
+    /// For [`Client::poll_held`](super::Client::poll_held).
+    pub held: VecDeque<Address>,
     /// The operation that made each call.
     pub callers: BTreeMap<CallId, OpId>,
     /// Who waits for a lookup.
@@ -96,6 +98,7 @@ impl Shared {
             rng: nonces.rng(),
             nonces,
             stats: Stats::default(),
+            held: VecDeque::new(),
             callers: BTreeMap::new(),
             waiting: BTreeSet::new(),
             inputs: VecDeque::new(),

@@ -345,6 +345,11 @@ impl Client {
         Some(op)
     }
 
+    /// The next chunk whose write has its receipts, and waits for the confirmation. It may yet fail.
+    pub fn poll_held(&mut self) -> Option<Address> {
+        self.shared.held.pop_front()
+    }
+
     /// The next operation that has ended.
     pub fn poll_done(&mut self) -> Option<(OpId, OpOutcome)> {
         self.done.pop_front()

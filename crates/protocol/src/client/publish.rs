@@ -4,6 +4,9 @@
 //! nothing: the operation ends when a certified state has the name at that number or beyond. The
 //! version there may be a competitor's, which the caller tells from the [`Head`].
 //!
+//! Elders keep their answers back until that number is taken, so a later tip in one is the sign to look the section up.
+//! The operation polls too, as an elder may be throttling, of an earlier release, or a liar.
+//!
 //! A collection's version outwaits the elders' throttle. A register's does not: its links can go with the next.
 //!
 //! While so few elders have answered that all of those may be liars, it also goes through other members.
@@ -46,6 +49,8 @@ pub(super) struct Publish {
     /// The generation that a quorum has said to be current since this began.
     confirmed: Option<Tip>,
     is_confirming: bool,
+    /// Whether the elders are asked again once the lookup has ended. Only the timer sets this, so a liar's tips cannot make it spin.
+    is_polling: bool,
     tries: u32,
 }
 
@@ -60,6 +65,7 @@ impl Publish {
             forwarded: BTreeSet::new(),
             confirmed: None,
             is_confirming: false,
+            is_polling: false,
             tries: 0,
         }
     }
@@ -72,6 +78,9 @@ impl Publish {
                 let is_direct = !self.forwarded.remove(&id);
                 if let Some(Reply { tip, response }) = result.ok().filter(|_| is_direct) {
                     self.answered.insert(from);
+                    if tip.is_ahead_of(cx.map().tip(&cx.op.address)) {
+                        cx.refresh();
+                    }
                     match response {
                         Response::Refused(Refusal::Invalid(why)) => {
                             self.refusals.insert(from, (tip, why));
@@ -90,8 +99,12 @@ impl Publish {
             _ if cx.age() >= MAX_TIME => {
                 return self.end(cx).or(Some(Err(PublishError::Undecided(WriteError::NoQuorum))));
             }
-            OpInput::Refreshed(_) => self.ask(cx),
+            OpInput::Refreshed(_) if std::mem::take(&mut self.is_polling) => self.ask(cx),
+            OpInput::Refreshed(_) => {}
+            OpInput::Start if is_known(cx) => self.ask(cx),
+            OpInput::Wake if cx.age() < SLOW && is_held(cx) => self.pause(cx),
             _ => {
+                self.is_polling = true;
                 cx.refresh();
                 cx.wake_after(MAX_TIME - cx.age());
             }
@@ -120,6 +133,10 @@ impl Publish {
                 self.forward(cx, &section, request);
             }
         }
+        self.pause(cx);
+    }
+
+    fn pause(&mut self, cx: &mut Cx) {
         // Every `put` waits for a register, and nearby elders decide in a few milliseconds.
         let early = if self.stamped.version.name.is_register() { EARLY_LOOKS } else { 0 };
         let pause = match self.tries.checked_sub(early) {
@@ -183,6 +200,19 @@ impl Publish {
         }
         None
     }
+}
+
+/// Whether the map has the section, as it does once the publisher has looked for the newest version.
+fn is_known(cx: &Cx) -> bool {
+    cx.map().section(&cx.op.address).is_some_and(|section| section.generation > 0)
+}
+
+/// Whether a quorum has yet to answer, so that an honest elder will tell of the decision.
+fn is_held(cx: &Cx) -> bool {
+    cx.map().section(&cx.op.address).is_some_and(|Section { state, .. }| {
+        let called = state.authority.seats.iter().filter(|seat| is_called(cx, &seat.key));
+        called.count() >= state.authority.quorum()
+    })
 }
 
 fn is_called(cx: &Cx, key: &PublicKey) -> bool {

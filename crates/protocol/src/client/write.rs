@@ -385,6 +385,7 @@ impl Write {
             self.ping_the_quiet(cx);
         } else if self.confirming.is_none() {
             cx.confirm(WriteProof::digest(&self.receipt, &signed));
+            cx.shared.held.push_back(cx.op.address);
             let signers = holders.iter().filter(|(address, _)| signed.contains_key(address));
             let keys = signers.map(|(_, key)| *key).collect();
             self.confirming = Some((signed, keys));

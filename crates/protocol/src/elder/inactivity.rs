@@ -40,7 +40,9 @@ pub struct Inactivity {
 
 impl Inactivity {
     pub fn handle_section(&mut self, section: &Section, before: &Section) {
-        let same_term = section.authority == before.authority;
+        // A busy name can use a term up in a second, which would leave no time to count.
+        let same_term =
+            section.authority == before.authority || section.has_only_published_since(before);
         self.ticks.retain(|address, _| same_term && section.is_adult(address));
         self.awaited.retain(|address, _| same_term && section.is_adult(address));
     }

@@ -145,6 +145,28 @@ fn a_section_on_slow_links_keeps_up_with_publishers_that_never_pause() {
     }
 }
 
+/// Entries that only publish have no pause between them, so here the name's burst goes as fast as the elders can vote.
+#[test]
+fn a_section_on_quick_links_keeps_up_during_a_lone_publishers_burst() {
+    for seed in 6..9 {
+        let conditions = Conditions { delay: millis(1), jitter: millis(2), ..Conditions::HOME };
+        let world = &mut about_to_split(Setup { conditions, ..Setup::new(seed) });
+        let mut name = BusyName::new(world, "maps", Duration::ZERO);
+        name.run_for(world, secs(2));
+        let versions = name.newest.as_ref().unwrap().number;
+        assert!(versions >= 20, "{versions} versions in 2 s");
+
+        let (names, client) = (&mut [name], world.add_client());
+        let chunk = world.new_chunk(100);
+        let write = world.begin_write(client, chunk);
+        wait(world, names, ("a write", secs(1)), |world| world.succeeded(write));
+        let joiner = world.add_node_under(prefix("0"));
+        wait(world, names, ("joining", secs(10)), |world| world.is_adult(joiner));
+        assert!(names[0].newest.as_ref().unwrap().number < 500, "the burst has ended first");
+        assert_keeps_up(world, names);
+    }
+}
+
 /// Five adults cannot demote one, so their reports stay due.
 #[test]
 fn work_that_stays_due_and_a_run_of_other_entries_do_not_stop_a_name() {

@@ -234,6 +234,11 @@ impl Voter {
         }
     }
 
+    /// Lets this slot begin without the pause after an entry, if the work is this elder's own.
+    pub fn skip_pause(&mut self, now: Time) {
+        self.height.paused_until = now;
+    }
+
     /// Asks the others for a height, even if its entry is empty.
     pub fn send_heartbeat(&mut self, cx: &mut Context) {
         self.height.send_heartbeat(cx, &mut self.log);
