@@ -26,7 +26,6 @@ use rustls::quic::PacketKey;
 use sectionstore_protocol::{Address, Hash, codec};
 use tokio::sync::OnceCell;
 
-use crate::client::entropy;
 use crate::folder::{Page, Run};
 use crate::manifest::Manifest;
 use crate::reader::walk;
@@ -298,11 +297,17 @@ impl Attributes {
 
     /// Makes these the attributes that `edit` is published with.
     pub async fn attach_to(self, edit: &mut Edit) -> Result<(), Error> {
-        self.attach_with(edit, entropy()?.as_chunks().0[0]).await
+        // Only the same value gets the same nonce under a key. So a second try at a version makes the same shards,
+        // and need not save them again.
+        let nonce = |key: &Hash, value: &Bytes| Hash::of("attributes' nonce", &(key, value));
+        self.attach_with(edit, |key, value| nonce(key, value).0.as_chunks().0[0]).await
     }
 
-    /// One `nonce` does for all changes, as no two have the same key.
-    async fn attach_with(self, edit: &mut Edit, nonce: [u8; NONCE_LEN]) -> Result<(), Error> {
+    async fn attach_with(
+        self,
+        edit: &mut Edit,
+        nonce: impl Fn(&Hash, &Bytes) -> [u8; NONCE_LEN],
+    ) -> Result<(), Error> {
         let (mut tree, mut rows) = (edit.beside(self.tree.as_ref()), BTreeMap::new());
         if self.changes.is_empty() {
             return Ok(());
@@ -315,7 +320,10 @@ impl Attributes {
             edit.set_attributes(Some(tree.link().clone()));
         }
         for (id, change) in &self.changes {
-            rows.insert(*id, change.as_ref().map(|(key, value)| seal(*key, nonce, value)));
+            rows.insert(
+                *id,
+                change.as_ref().map(|(key, value)| seal(*key, nonce(key, value), value)),
+            );
         }
         let (mut shards, mut taken_down) = (BTreeMap::new(), BTreeMap::new());
         for (id, row) in rows {
@@ -337,19 +345,24 @@ impl Attributes {
                 tree.set(&format!("{ASIDE}{number:010}"), Some(Link::File(file))).await?;
             }
         }
-        let mut shards = Vec::from_iter(shards);
+        if shards.is_empty() {
+            return Ok(());
+        }
+        let (mut shards, mut files) = (Vec::from_iter(shards), Vec::new());
         while let Some((name, mut shard)) = shards.pop() {
             let bytes = codec::encode(&shard);
             if bytes.len() > SHARD_BYTES && shard.len() > 1 {
                 let middle = *shard.keys().nth(shard.len() / 2).expect("it has two rows");
                 shards.push((hex(&middle), shard.split_off(&middle)));
                 shards.push((name, shard));
+            } else if name == FIRST || !shard.is_empty() {
+                files.push((name, tree.keep_file(&bytes)));
             } else {
-                let file = (name == FIRST || !shard.is_empty()).then(|| tree.keep_file(&bytes));
-                tree.set(&name, file).await?;
-                edit.set_attributes(Some(tree.link().clone()));
+                tree.set(&name, None).await?;
             }
         }
+        tree.set_all(files).await?;
+        edit.set_attributes(Some(tree.link().clone()));
         Ok(())
     }
 
@@ -452,7 +465,7 @@ mod formats {
         let (mut edit, mut attributes) = (Edit::new(&reader, None), Attributes::of(&reader, None));
         let (path, file) = ("box/page-001.tif", edit.keep_file(b"scan"));
         attributes.set(path, &file, Some(b"a row"));
-        attributes.attach_with(&mut edit, [7; NONCE_LEN]).await.unwrap();
+        attributes.attach_with(&mut edit, |_, _| [7; NONCE_LEN]).await.unwrap();
 
         let saved = Attributes::of(&reader, Some(&memory.publish("maps", None, &edit)));
         assert_eq!(saved.get(path, &file).await.unwrap().unwrap(), "a row");
@@ -488,6 +501,34 @@ mod formats {
             reads.push(std::mem::take(&mut memory.state().reads) > 0);
         }
         assert_eq!(reads, [true, false]);
+    }
+
+    #[tokio::test]
+    async fn a_try_after_a_lost_race_saves_only_the_pages_that_the_winner_has_changed() {
+        let memory = Memory::new(32 * 1024);
+        let (reader, publisher, saved) = (memory.reader(), memory.publisher(), <_>::default());
+        let file = publisher.put_stream(&b"scan"[..]).await.unwrap();
+        let draft = async |base: Option<&CollectionVersion>, paths: Vec<String>| {
+            let mut edit = Edit::new(&reader, base.map(CollectionVersion::link));
+            let mut attributes = Attributes::of(&reader, base);
+            for path in paths {
+                edit.set(&path, Some(file.clone())).await.unwrap();
+                attributes.set(&path, &file, Some(&[7; 500]));
+            }
+            attributes.attach_to(&mut edit).await.map(|()| edit).unwrap()
+        };
+        let paths = |name| Vec::from_iter((0..200).map(|box_| format!("box-{box_}/{name}")));
+        let mut base = memory.publish("maps", None, &draft(None, paths("a")).await);
+        let mut counts = Vec::new();
+        for rival in ["x", "y"] {
+            let mut edit = draft(Some(&base), paths("b")).await;
+            edit.pass_over(&saved);
+            counts.push(edit.unsaved().len());
+            edit.save_pages(&publisher).await.unwrap();
+            base =
+                memory.publish("maps", Some(&base), &draft(Some(&base), vec![rival.into()]).await);
+        }
+        assert!(counts[0] > 20 && counts[1] <= 5, "{counts:?}");
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! The handle on a network: chunks, sections and tickets.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fmt::Display;
 use std::ops::Range;
 use std::path::Path;
@@ -787,6 +787,16 @@ impl Sink for StampingClient {
 
     fn has_been_answered(&self) -> BoxFuture<'_, bool> {
         Box::pin(self.client.has_been_answered())
+    }
+
+    fn until_held(&self, chunks: HashSet<Address>) -> BoxFuture<'_, ()> {
+        let (done, held) = oneshot::channel();
+        self.client.send(|driver| driver.awaiting_receipts.push((chunks, done))).ok();
+        Box::pin(async {
+            if held.await.is_err() {
+                std::future::pending().await
+            }
+        })
     }
 }
 

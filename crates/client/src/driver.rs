@@ -1,6 +1,7 @@
 //! The one task that owns the protocol's client, and gives it sockets, time and a disk.
 
-use std::collections::HashMap;
+use sectionstore_protocol::Address;
+use std::collections::{HashMap, HashSet};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -72,6 +73,8 @@ pub(crate) struct Driver {
     saving: JoinSet<Saved>,
     /// Those who wait for a save that has yet to begin.
     pub awaiting_save: Vec<oneshot::Sender<()>>,
+    /// Those who wait for the receipts of some chunks, each with the chunks that are left.
+    pub awaiting_receipts: Vec<(HashSet<Address>, oneshot::Sender<()>)>,
     closing: bool,
 }
 
@@ -104,6 +107,7 @@ impl Driver {
             has_unsaved_news: false,
             saving: JoinSet::new(),
             awaiting_save: Vec::new(),
+            awaiting_receipts: Vec::new(),
             closing: false,
         }
     }
@@ -293,6 +297,13 @@ impl Driver {
                 self.endpoints.execute(op);
             }
         }
+        while let Some(chunk) = self.machine.poll_held() {
+            self.awaiting_receipts.iter_mut().for_each(|(left, _)| _ = left.remove(&chunk));
+        }
+        let is_over = |(left, done): &mut (HashSet<_>, oneshot::Sender<_>)| {
+            left.is_empty() || done.is_closed()
+        };
+        self.awaiting_receipts.extract_if(.., is_over).for_each(|(_, done)| answer(done, ()));
         while let Some((id, outcome)) = self.machine.poll_done() {
             // What the machine sees may be the nodes' delay too, and so counts half.
             let delay = self.endpoints.lag().max(self.machine.delay() / 2);

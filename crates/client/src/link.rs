@@ -82,6 +82,11 @@ impl Link {
 }
 
 impl FileLink {
+    /// The link of a file that is one `chunk`, which must be neither empty nor too long for the network.
+    pub fn of_chunk(chunk: &[u8]) -> Self {
+        Self { bytes: chunk.len() as u64, top: vec![Address::of_chunk(chunk)] }
+    }
+
     /// The length of the file.
     pub fn bytes(&self) -> u64 {
         self.bytes

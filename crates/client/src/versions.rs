@@ -366,7 +366,13 @@ impl Client {
     ) -> Result<StampedVersion, Error> {
         let (previous, link) = (previous.map(|version| &*version.record), field(edit, previous));
         let (network, name) = (self.network(), grant.name().ok_or(Error::NamelessGrant)?);
-        let closed = self.locate(name.address(network)).await?.closed_numbers(network, name);
+        // The map is no older than `previous`, and elders refuse a number that has been closed since.
+        let address = name.address(network);
+        let known = self.look(move |driver| driver.machine.map().section(&address).cloned());
+        let closed = match known.await?.filter(|section| section.generation > 0) {
+            Some(section) => section.closed_numbers(network, name),
+            None => self.locate(address).await?.closed_numbers(network, name),
+        };
         let stamped = grant.version_above(network, closed, previous, link, now());
         let stamped = stamped.ok_or(Error::NamelessGrant)?;
         let new = [vec![stamped.version.encode()], edit.unsaved()].concat();

@@ -25,7 +25,11 @@ impl Edit {
         publisher: &Publisher,
         within: Duration,
     ) -> Result<(), Error> {
-        let Some(acknowledged) = &self.taken_in else { return Ok(()) };
+        let Some(super::SavedPages(acknowledged)) =
+            self.saved.as_ref().filter(|_| self.has_taken_in)
+        else {
+            return Ok(());
+        };
         let is_unsaved = |link: &Link| matches!(link, Link::Folder(it) if !lock(acknowledged).contains(&it.page));
         if !is_unsaved(link) {
             return Ok(());

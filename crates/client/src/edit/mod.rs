@@ -13,6 +13,8 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, TryStreamExt};
 use sectionstore_protocol::Address;
 
 use self::pages::Changes;
@@ -40,20 +42,22 @@ pub struct Edit {
     pages: Arc<Mutex<HashMap<Address, CachedManifest>>>,
     /// Keeps in `pages` what it reads.
     own: Reader,
-    /// Some if it has been given pages, most of which an earlier `put` may have saved.
-    taken_in: Option<Acknowledged>,
+    /// Whether it has been given pages, most of which an earlier `put` may have saved.
+    has_taken_in: bool,
+    saved: Option<SavedPages>,
 }
 
 /// The pages of folders whose files have been [saved](Publisher::put_files).
 #[derive(Clone, Default)]
 pub struct UnsavedPages {
     pub(crate) all: Vec<(Address, Bytes)>,
-    acknowledged: Acknowledged,
+    saved: SavedPages,
 }
 
 /// The pages that earlier tries at a version have saved, with all below them. A try that saved thousands again would
 /// lose every race.
-type Acknowledged = Arc<Mutex<HashSet<Address>>>;
+#[derive(Clone, Default)]
+pub struct SavedPages(Arc<Mutex<HashSet<Address>>>);
 
 struct CachedManifest {
     bytes: Bytes,
@@ -77,7 +81,8 @@ impl Edit {
             source,
             pages,
             own,
-            taken_in: None,
+            has_taken_in: false,
+            saved: None,
         };
         // It may be another edit's reader.
         edit.source.unsaved().into_iter().for_each(|page| _ = edit.keep(page));
@@ -94,7 +99,14 @@ impl Edit {
     pub fn take_in(&mut self, pages: &UnsavedPages) {
         let unsaved = |(address, bytes)| (address, CachedManifest { bytes, is_saved: false });
         lock(&self.pages).extend(pages.all.iter().cloned().map(unsaved));
-        self.taken_in = (!pages.all.is_empty()).then(|| pages.acknowledged.clone());
+        self.has_taken_in = !pages.all.is_empty();
+        self.saved = self.has_taken_in.then(|| pages.saved.clone());
+    }
+
+    /// Has it save only what is not among the `saved` pages, and add to those. Nothing may have been taken down since they
+    /// were saved.
+    pub fn pass_over(&mut self, saved: &SavedPages) {
+        self.saved = Some(saved.clone());
     }
 
     /// A reader that has the unsaved pages too.
@@ -283,7 +295,8 @@ impl Edit {
             source: self.source.clone(),
             pages: self.pages.clone(),
             own: self.own.clone(),
-            taken_in: self.taken_in.clone(),
+            has_taken_in: self.has_taken_in,
+            saved: self.saved.clone(),
         }
     }
 
@@ -303,19 +316,31 @@ impl Edit {
         record: Bytes,
         publisher: &Publisher,
     ) -> Result<(), Error> {
-        publisher.put_chunks([record]).await?;
-        self.save_pages(publisher).await
+        self.save_after(vec![record], publisher).await
     }
 
     /// Saves its new chunks from the top down. This alone is for an edit whose link a version has already: its pages
     /// are then acknowledged afresh.
     pub async fn save_pages(&self, publisher: &Publisher) -> Result<(), Error> {
-        let levels = self.unsaved_levels();
-        for level in &levels {
-            publisher.put_asking(level.clone(), self.taken_in.is_some()).await?;
+        self.save_after(Vec::new(), publisher).await
+    }
+
+    async fn save_after(&self, first: Vec<Bytes>, publisher: &Publisher) -> Result<(), Error> {
+        let (levels, mut saving) = (self.unsaved_levels(), FuturesUnordered::new());
+        let pages = levels.iter().map(|level| (level, self.has_taken_in));
+        for (level, asks_first) in Vec::from_iter([(&first, false)].into_iter().chain(pages)) {
+            // The next level need not wait for this one's confirmation, which takes another round trip.
+            let held = publisher.until_held(level);
+            saving.push(publisher.put_asking(level.clone(), asks_first));
+            tokio::select! {
+                biased;
+                () = held => {}
+                saved = saving.by_ref().try_collect::<()>() => saved?,
+            }
         }
-        if let Some(acknowledged) = &self.taken_in {
-            lock(acknowledged).extend(levels.iter().flatten().map(|page| Address::of_chunk(page)));
+        saving.try_collect::<()>().await?;
+        if let Some(SavedPages(saved)) = &self.saved {
+            lock(saved).extend(levels.iter().flatten().map(|page| Address::of_chunk(page)));
         }
         Ok(())
     }
@@ -325,7 +350,8 @@ impl Edit {
         lock(&self.pages).values().filter(|page| !page.is_saved).count()
     }
 
-    pub(crate) fn unsaved(&self) -> Vec<Bytes> {
+    /// The chunks that it has made, still uses, and has yet to save.
+    pub fn unsaved(&self) -> Vec<Bytes> {
         self.unsaved_levels().concat()
     }
 
@@ -333,14 +359,14 @@ impl Edit {
     /// for a record.
     fn unsaved_levels(&self) -> Vec<Vec<Bytes>> {
         let (pages, mut levels) = (lock(&self.pages), Vec::new());
-        let mut met = self.taken_in.as_ref().map(|it| lock(it).clone()).unwrap_or_default();
+        let mut met = self.saved.as_ref().map(|it| lock(&it.0).clone()).unwrap_or_default();
         let roots = self.attributes.iter().flatten().chain([&self.root]);
         let mut below = Vec::from_iter(roots.flat_map(Link::top).copied());
         while !below.is_empty() {
             let mut level = Vec::new();
             for address in std::mem::take(&mut below) {
                 // Pages that it was given may lie under one that has not changed.
-                let leads_on = |page: &&CachedManifest| !page.is_saved || self.taken_in.is_some();
+                let leads_on = |page: &&CachedManifest| !page.is_saved || self.has_taken_in;
                 let page = pages.get(&address).filter(|page| leads_on(page) && met.insert(address));
                 let Some(CachedManifest { bytes, is_saved }) = page else { continue };
                 level.extend((!is_saved).then(|| bytes.clone()));
