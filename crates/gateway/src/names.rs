@@ -29,7 +29,7 @@ use tracing::warn;
 use crate::place::Location;
 use crate::problem::Problem;
 
-/// The most that the newest version may lag. Publishers wait so long before they announce one.
+/// The most that the newest version may lag. A command that publishes one waits so long before it ends.
 const CURRENT_FOR: Duration = sectionstore_client::GATEWAY_LAG;
 /// Leaves a round three seconds, which is enough for one that meets an entry.
 const CONFIRM_EVERY: Duration = Duration::from_secs(2);

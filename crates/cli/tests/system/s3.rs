@@ -121,6 +121,17 @@ fn a_keys_time_goes_neither_back_nor_ahead_and_a_race_undoes_no_write() -> Resul
 }
 
 #[test]
+fn a_crowd_of_writers_beside_a_quick_one_at_another_gateway_has_none_refused_or_lost() -> Result<()>
+{
+    python("s3_faults.py", "rivals")
+}
+
+#[test]
+fn an_overloaded_gateway_asks_for_no_body_and_aws_boto3_and_rclone_try_again() -> Result<()> {
+    python("s3_faults.py", "overload")
+}
+
+#[test]
 fn a_sync_sends_a_correction_after_a_theft_is_undone_and_withdrawn() -> Result<()> {
     python("s3_faults.py", "theft")
 }

@@ -2,11 +2,13 @@
 
 import os
 import signal
+import socket
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlsplit
 from xml.etree import ElementTree
 
 import boto3  # type: ignore[import-untyped]
@@ -46,6 +48,59 @@ def two_gateways() -> None:
             assert ONE.head_object(**at("page"))["LastModified"].timestamp() <= time.time()
 
     list(ThreadPoolExecutor().map(write, [0, 1]))
+
+
+def rivals() -> None:
+    bulk, single = once(URLS[0]), once(URLS[1])
+
+    def write(writer: int) -> list[str]:
+        keys = [f"rivals/{writer}-{number}" for number in range(6)]
+        for key in keys:
+            bulk.put_object(**at(key), Body=key.encode(), IfNoneMatch="*")
+        return keys
+
+    crowd, saved = ThreadPoolExecutor(60), list[str]()
+    writes = [crowd.submit(write, writer) for writer in range(60)]
+    while not all(it.done() for it in writes):
+        saved.append(f"rivals/single-{len(saved)}")
+        single.put_object(**at(saved[-1]), Body=saved[-1].encode(), IfNoneMatch="*")
+    saved += [key for it in writes for key in it.result()]
+    same(listed("rivals/"), sorted(saved))
+    same([body.decode() for body in ThreadPoolExecutor(8).map(read, saved)], saved)
+
+
+def overload() -> None:
+    def first_answer() -> bytes:
+        """To a request that waits to be asked for its body."""
+        url = urlsplit(ONE.generate_presigned_url("put_object", at("unsent")))
+        with socket.create_connection((url.hostname, url.port)) as connection:
+            head = f"PUT {url.path}?{url.query} HTTP/1.1\r\nHost: {url.netloc}\r\n"
+            connection.sendall(f"{head}Content-Length: 9\r\nExpect: 100-continue\r\n\r\n".encode())
+            return connection.makefile("rb").readline().split()[1]
+
+    body, pool, single = os.urandom(3 * MIB), ThreadPoolExecutor(20), once(URLS[0])
+    Path("scan").write_bytes(body)
+    patient = boto3.client("s3", endpoint_url=URLS[0], config=Config(retries={"total_max_attempts": 30}))
+    same(first_answer(), b"100")
+    try:
+        for node in DEV["nodes"]:
+            os.kill(node["pid"], signal.SIGSTOP)
+        for number in range(12):
+            pool.submit(outcome, single.put_object, **at(f"late/{number}"), Body=b"late")
+        until(lambda: first_answer() == b"503")
+        by_boto3 = pool.submit(patient.put_object, **at("boto3"), Body=body)
+        by_aws = pool.submit(shell, "AWS_MAX_ATTEMPTS=30 aws s3 cp scan s3://sample/aws")
+        flags = "--s3-no-check-bucket --no-check-dest --low-level-retries 30"
+        by_rclone = pool.submit(shell, f"rclone copyto scan :s3:sample/rclone {flags}")
+        # Each takes as long as a try of theirs.
+        first_answer()
+        first_answer()
+    finally:
+        for node in DEV["nodes"]:
+            os.kill(node["pid"], signal.SIGCONT)
+    for program in (by_boto3, by_aws, by_rclone):
+        program.result()
+    same([read(key) == body for key in ("boto3", "aws", "rclone")], [True] * 3)
 
 
 def theft() -> None:

@@ -6,12 +6,15 @@ use std::sync::Arc;
 use s3s::dto::ETagCondition;
 use sectionstore_client::{Attributes, CollectionVersion, Edit, Error, Link, Reader};
 use sectionstore_protocol::codec;
+use unicode_normalization::UnicodeNormalization;
 
 use super::dates::{Dates, next_second};
 use super::deletions;
 use super::object::{Key, Place, Record, now};
 use super::refusal::{Answer, refuse};
 use super::spool::{Folder, blocking};
+use super::turns::Crowd;
+use crate::content::DECODED_PAGES;
 use crate::place::Location;
 use crate::problem::Problem;
 use crate::shared::Shared;
@@ -37,6 +40,11 @@ pub(super) enum Basis {
 /// A version that is being made.
 pub(super) struct Draft {
     edit: Edit,
+    /// Has the edit's pages too.
+    reader: Reader,
+    /// Files for folders that exist, by their paths with accents composed. They go into the edit together, as
+    /// each alone would have its folder's pages packed again.
+    files: HashMap<String, (String, Link)>,
     attributes: Attributes,
     dates: Arc<Dates>,
     base: Option<CollectionVersion>,
@@ -52,8 +60,11 @@ pub(super) type Outcome = Option<Answer<u64>>;
 
 impl Draft {
     pub fn after(reader: &Reader, base: Option<&CollectionVersion>, dates: Arc<Dates>) -> Self {
+        let edit = Edit::new(reader, base.map(CollectionVersion::link));
         Self {
-            edit: Edit::new(reader, base.map(CollectionVersion::link)),
+            reader: edit.reader().with_decoded_pages(DECODED_PAGES),
+            edit,
+            files: HashMap::new(),
             attributes: Attributes::of(reader, base),
             dates,
             base: base.cloned(),
@@ -65,6 +76,14 @@ impl Draft {
     /// A version changes a key only once, or the earlier object would be in none. After a failure, the draft is
     /// of no use.
     pub async fn take(&mut self, change: &Change) -> Answer<Outcome> {
+        let path = String::from_iter(change.key.path.nfc());
+        let mut way = path.match_indices('/').map(|(at, _)| &path[..at]).chain([&*path]);
+        if change.object.is_none()
+            || change.key.is_folder
+            || way.any(|it| self.files.contains_key(it))
+        {
+            self.set_files().await?;
+        }
         let old = match change.judge(self).await {
             Ok(None) if change.object.is_none() => return Ok(Some(Ok(0))),
             Ok(old) => old,
@@ -79,8 +98,21 @@ impl Draft {
         Ok(Some(Ok(time)))
     }
 
+    /// Puts the files that wait into the edit. That must come before any change that could meet one of them.
+    pub async fn set_files(&mut self) -> Result<(), Error> {
+        self.edit.set_all(std::mem::take(&mut self.files).into_values()).await
+    }
+
+    /// Tells other gateways of a `crowd` of writes, unless that would give the name its first attributes.
+    pub fn tell_of(&mut self, crowd: &Crowd) {
+        if self.attributes.exist() || self.changed.values().any(|(object, _)| object.is_some()) {
+            crowd.note(&mut self.attributes);
+        }
+    }
+
     /// None if nothing changes.
     pub async fn finish(mut self) -> Result<Option<Edit>, Error> {
+        self.set_files().await?;
         if self.is_dated {
             self.edit.set_dating(self.base.as_ref());
         }
@@ -146,7 +178,7 @@ impl Change {
         let path = &self.key.path;
         let overtaken =
             || refuse!(ConditionalRequestConflict, "{path:?} has changed meanwhile: try again");
-        let old = match self.key.place(&draft.edit.reader(), draft.edit.link()).await? {
+        let old = match self.key.place(&draft.reader, draft.edit.link()).await? {
             Place::Taken(old) => old,
             _ if matches!(self.basis, Basis::Bytes(_)) => return Err(overtaken()),
             Place::Blocked(why) if self.object.is_some() => {
@@ -194,17 +226,17 @@ impl Change {
         if old.is_none() {
             draft.prepare_folders_of(path).await?;
         }
-        let (Draft { edit, attributes, dates, base, is_dated, .. }, mut row) = (draft, None);
+        let (Draft { edit, reader, files, attributes, dates, base, is_dated, .. }, mut row) =
+            (draft, None);
         if let Some(old) = &old {
             row = Record::read(attributes, path, old).await?.map(|record| record.time);
             attributes.set(path, old, None);
         }
-        let mut seen = dates.seen(&edit.reader(), path, old.as_ref(), row).await;
+        let mut seen = dates.seen(reader, path, old.as_ref(), row).await;
         if let Some((file, record)) = &self.object {
             if old.is_none() {
-                let reader = edit.reader();
-                let before = (&Attributes::of(&reader, base.as_ref()), &**dates);
-                let deleted = deletions::latest_at(&reader, before, path, record.time).await?;
+                let before = (&Attributes::of(reader, base.as_ref()), &**dates);
+                let deleted = deletions::latest_at(reader, before, path, record.time).await?;
                 seen = seen.max(deleted);
             }
             let link = match &old {
@@ -215,7 +247,11 @@ impl Change {
             let time =
                 record.time.max(if old.as_ref() == Some(&link) { seen } else { next_second(seen) });
             attributes.set(path, &link, Some(&codec::encode(&Record { time, ..record.clone() })));
-            edit.set(path, Some(link)).await?;
+            if !is_folder && edit.get(self.key.parent()).await?.is_some() {
+                files.insert(path.nfc().collect(), (path.clone(), link));
+            } else {
+                edit.set(path, Some(link)).await?;
+            }
             return Ok(time);
         }
         match base.as_ref().filter(|_| attributes.exist() && seen <= next_second(now())) {

@@ -22,7 +22,9 @@ use tokio::time::Instant;
 use tokio_util::io::StreamReader;
 
 use super::Store;
+use super::backlog::Place;
 use super::checksum::{Algorithm, Checksum};
+use super::commit::Writer;
 use super::refusal::{Answer, refuse};
 use super::wire::Wire;
 use crate::budget::Lease;
@@ -184,6 +186,18 @@ impl Store {
                 lease => return Ok(lease?),
             }
         }
+    }
+
+    /// Takes the `body` of an upload of `key`, or refuses it unread.
+    pub(super) async fn admit(
+        &self,
+        Writer { backlog, .. }: &Writer,
+        key: &str,
+        claims: Claims,
+        body: Pieces,
+    ) -> Answer<(Place, Intake)> {
+        let body = backlog.watching(key, claims.length, body);
+        backlog.admit(key, self.intake(claims, body)).await
     }
 
     pub(super) async fn intake(&self, claims: Claims, body: Pieces) -> Answer<Intake> {

@@ -3,12 +3,13 @@
 //! It shares the gateway's port: a request is S3's if it is signed as one. It passes a [`screen`], `s3s` checks
 //! its signature and parses it by a [`detour`], and [`api`] hands it on if all that it asks for is [`allowed`]. A read has the
 //! newest version confirmed first
-//! ([`snapshot`]). A write saves its bytes ([`intake`]), and is acknowledged once a version that has it
+//! ([`snapshot`]). A write gets a place ([`backlog`]), saves its bytes ([`intake`]), and is acknowledged once a version that has it
 //! is decided ([`commit`]).
 
 mod allowed;
 mod answer;
 mod api;
+mod backlog;
 mod change;
 mod checksum;
 mod commit;
@@ -24,6 +25,7 @@ mod marks;
 mod multipart;
 mod noted;
 mod object;
+mod own_pages;
 mod read;
 mod receipts;
 mod refusal;
@@ -32,6 +34,7 @@ mod snapshot;
 mod spool;
 #[cfg(test)]
 mod tests;
+mod turns;
 mod unfinished;
 mod whole;
 mod wire;
@@ -173,9 +176,8 @@ pub(crate) fn add(
     }
     let (mut accounts, calendar) = (HashMap::new(), Arc::new(Calendar::new()));
     for S3Key { access_key, secret_key, grants } in keys {
-        let writers = grants
-            .into_iter()
-            .map(|grant| Writer::start(shared, client, (&reader, &calendar), grant));
+        let writers =
+            grants.into_iter().map(|grant| Writer::start(shared, client, &calendar, grant));
         let writers = writers.collect::<Result<_, _>>()?;
         accounts.insert(access_key, Account { secret_key, writers });
     }

@@ -150,7 +150,7 @@ impl Store {
 
     async fn keep_part(
         self: &Arc<Self>,
-        Open { writer, folder, .. }: Open<'_>,
+        Open { writer, folder, upload }: Open<'_>,
         number: i32,
         claims: Claims,
         body: Pieces,
@@ -158,7 +158,8 @@ impl Store {
         if !(1..=MOST_PARTS).contains(&number) {
             return Err(refuse!(InvalidArgument, "a part's number is from 1 to {MOST_PARTS}"));
         }
-        let (mut intake, chunk_bytes) = (self.intake(claims, body).await?, self.chunk_bytes());
+        let (part, chunk_bytes) = (format!("{}//{number}", upload.key), self.chunk_bytes());
+        let (_place, mut intake) = self.admit(writer, &part, claims, body).await?;
         let waiting =
             if intake.length.is_multiple_of(chunk_bytes as u64) { 0 } else { intake.length };
         let mut arriving = Arriving::new(folder.clone(), waiting).await?;

@@ -5,6 +5,8 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use s3s::dto::*;
 use s3s::{S3ErrorCode, S3Request, S3Response};
+use sectionstore_client::{FileLink, Link};
+use tokio::io::AsyncReadExt;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -21,6 +23,8 @@ use crate::deny::Admitted;
 
 /// How often a change of metadata begins anew, when the key's bytes have changed under it.
 const MOST_RETRIES: usize = 2;
+/// An object of up to so many bytes is saved as quickly as a version's pages.
+const EARLY_BYTES: u64 = 64 << 10;
 
 impl Store {
     pub(super) async fn put(
@@ -38,15 +42,29 @@ impl Store {
         let publisher = publisher.borrowing(0, |_| None::<()>);
         let (arrival, last_arrival) = watch::channel(Instant::now());
         let pieces = intake::pieces(body).inspect(move |_| _ = arrival.send(Instant::now()));
-        let mut intake = self.intake(claims, pieces.boxed()).await?;
-        let link = publisher.put_stream(&mut intake.input).await?;
+        let (place, mut intake) = self.admit(writer, &key.path, claims, pieces.boxed()).await?;
+        // A writer of one small object at a time waits for round trips, so its object is saved beside its version.
+        let is_early = place.is_alone()
+            && (1..=EARLY_BYTES.min(self.chunk_bytes() as u64)).contains(&intake.length);
+        let mut unsaved = Vec::new();
+        let link = if is_early {
+            intake.input.read_to_end(&mut unsaved).await?;
+            Link::File(FileLink::of_chunk(&unsaved))
+        } else {
+            publisher.put_stream(&mut intake.input).await?
+        };
         let summary = intake.summary();
         let record =
             Record { time, ..Record::new(summary.etag(), headers, summary.checksum.clone()) };
         let output = PutObjectOutput { e_tag: record.e_tag(), ..Default::default() };
         let (object, sent) = (Some((link, record)), *last_arrival.borrow());
         let change = Change { key, object, if_match, if_none_match, basis: Basis::None };
-        writer.commit(change, sent).await?;
+        if is_early {
+            let save = async { Ok(publisher.put_chunks([unsaved.into()]).await?) };
+            writer.commit_beside(change, sent, save).await?;
+        } else {
+            writer.commit(change, sent).await?;
+        }
         self.shared.metrics.uploaded_bytes.inc_by(summary.bytes);
         Ok(S3Response::with_headers(output, Checksum::headers(summary.checksum.as_ref())))
     }

@@ -85,6 +85,52 @@ async fn a_repeated_completion_does_not_fail_on_the_object_that_its_upload_has_m
     assert_eq!([create("b", None).await, create("b", None).await], [Ok(()), refused]);
 }
 
+#[tokio::test]
+async fn files_that_go_into_a_version_together_have_the_effect_of_one_after_another() {
+    let memory = Memory::new(1024);
+    let (reader, publisher) = (memory.reader(), memory.publisher());
+    let mut files = Vec::new();
+    for bytes in [b"1", b"2"] {
+        files.push(publisher.put_stream(&bytes[..]).await.unwrap());
+    }
+    for seed in 0..30 {
+        let (mut rng, mut base) = (fastrand::Rng::with_seed(seed), None);
+        for _ in 0..6 {
+            let changes = Vec::from_iter((0..rng.usize(1..30)).map(|_| {
+                let names =
+                    (0..rng.usize(1..4)).map(|_| ["a", "b", "\u{e9}", "e\u{301}"][rng.usize(..4)]);
+                let key = Vec::from_iter(names).join("/") + ["/", "", "", "", ""][rng.usize(..5)];
+                let change = put(&key, &files[rng.usize(..2)], record());
+                Change {
+                    object: change.object.filter(|_| rng.u8(..5) > 0),
+                    if_none_match: (rng.u8(..4) == 0).then_some(ETagCondition::Any),
+                    ..change
+                }
+            }));
+            let play = async |is_one_by_one| {
+                let mut draft = Draft::after(&reader, base.as_ref(), Arc::default());
+                let mut outcomes = Vec::new();
+                for change in &changes {
+                    let outcome = draft.take(change).await.unwrap();
+                    outcomes.push(outcome.map(|it| it.map_err(|refusal| refusal.message)));
+                    if is_one_by_one {
+                        draft.set_files().await.unwrap();
+                    }
+                }
+                (outcomes, draft.finish().await.unwrap())
+            };
+            let ((outcomes, edit), (expected, model)) = (play(false).await, play(true).await);
+            let [links, models] = [&edit, &model].map(|edit| {
+                edit.as_ref().map(|it| (it.link(), it.attributes_after(base.as_ref())))
+            });
+            assert_eq!((outcomes, links), (expected, models), "seed {seed}");
+            base = edit
+                .map(|edit| memory.publish_at("box", base.as_ref(), &edit, Duration::ZERO))
+                .or(base);
+        }
+    }
+}
+
 #[test]
 fn no_flipped_bit_in_a_parts_note_goes_unseen_and_one_of_0_4_0_is_still_read() {
     let (dir, bucket) = (tempfile::tempdir().unwrap(), "box".parse().unwrap());
