@@ -187,11 +187,11 @@ impl BringBack {
                 Ok(version) => version,
                 Err(cause) => return Err(with_links(client, self.record, cause.into()).await),
             };
+            console.report(&json!(show::ListedVersion::new(&version)), version.root())?;
             publishing::outwait_gateways().await;
-            Ok(version)
+            Ok(())
         };
-        let version = self.access.run(bring_back).await?;
-        console.report(&json!(show::ListedVersion::new(&version)), version.root())
+        self.access.run(bring_back).await
     }
 }
 

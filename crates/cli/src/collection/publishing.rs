@@ -18,7 +18,7 @@ use sectionstore_protocol::Hash;
 use sectionstore_protocol::client::PublishError;
 use sectionstore_protocol::history::Invalid;
 use serde_json::json;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, Sleep, sleep};
 
 use super::base::{Base, KeptBase, Start, canonical};
 use super::change::{Applied, warn_of_twins};
@@ -42,8 +42,8 @@ pub struct Publishing {
     /// Give up once nothing has been saved or published for this long
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
     patience: u64,
-    /// Announce a version before every gateway knows of it. For tests that need many versions quickly
-    #[arg(long, hide = true)]
+    /// End once the version is decided. For five more seconds, a gateway may give the earlier one at /c/NAME
+    #[arg(long)]
     no_wait: bool,
     #[command(flatten)]
     pub access: Access,
@@ -113,34 +113,18 @@ impl Publishing {
             let (version, summary, applied) =
                 self.publish(client, (&grant, &publisher), (name, base, &kept), &change).await?;
             kept.set(Some(version.head()));
-            let announced = async {
-                if !self.no_wait {
-                    outwait_gateways().await;
-                }
-            };
-            let mended = tokio::join!(mend(&change, &applied, &version, &publisher), announced).0;
-            mended.with_context(|| {
+            let everywhere = outwait_gateways();
+            mend(&change, &applied, &version, &publisher).await.with_context(|| {
                 format!("{} has all of it, but earlier versions are not mended", version.root())
             })?;
-            Ok(((version, summary), client.stats().await?.written_bytes, kept))
+            report(console, &version, summary, client.stats().await?.written_bytes)?;
+            kept.forget();
+            if !self.no_wait {
+                everywhere.await;
+            }
+            Ok(())
         };
-        let ((version, summary), sent, kept) = self.access.run(publish).await?;
-        let link = version.link();
-        let json = json!({
-            "link": link.to_string(), "bytes": link.bytes(), "sent_bytes": sent, "name": name,
-            "version": version.number(), "record": version.address().to_string(), "changes": summary,
-        });
-        console.report(&json, link)?;
-        kept.forget();
-        note(match summary {
-            Some(_) => format!(
-                "Published {}, which has {} in all.",
-                version.root(),
-                ByteSize(link.bytes())
-            ),
-            None => format!("Nothing changes, so {} is still the newest version.", version.root()),
-        });
-        Ok(())
+        self.access.run(publish).await
     }
 
     /// Gives the newest version, and what it has changed if it is new. The change is meant for `base`.
@@ -297,8 +281,27 @@ async fn mend(
     edit.mend(newest, (&to.path, link), publisher, within).await
 }
 
-/// Comes between a version's decision and its announcement. Any round in which a quorum has confirmed
-/// an earlier version began before that decision, so afterwards no gateway goes by such a round.
-pub async fn outwait_gateways() {
-    sleep(GATEWAY_LAG).await;
+fn report(
+    console: Console,
+    version: &CollectionVersion,
+    summary: Option<Summary>,
+    sent_bytes: u64,
+) -> Result<()> {
+    let (link, root) = (version.link(), version.root());
+    let json = json!({
+        "link": link.to_string(), "bytes": link.bytes(), "sent_bytes": sent_bytes, "name": version.name(),
+        "version": version.number(), "record": version.address().to_string(), "changes": summary,
+    });
+    console.report(&json, link)?;
+    note(match summary {
+        Some(_) => format!("Published {root}, which has {} in all.", ByteSize(link.bytes())),
+        None => format!("Nothing changes, so {root} is still the newest version."),
+    });
+    Ok(())
+}
+
+/// Comes between a version's decision and the command's end, and counts from this call. Any round in which a quorum
+/// has confirmed an earlier version began before that decision, so afterwards no gateway goes by such a round.
+pub fn outwait_gateways() -> Sleep {
+    sleep(GATEWAY_LAG)
 }
