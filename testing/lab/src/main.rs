@@ -46,6 +46,9 @@ enum Command {
     /// Prints a table of writes, for one build or several: their cost, their speed, and reads beside them
     #[cfg(target_os = "linux")]
     Writes(sectionstore_lab::writes::Writes),
+    /// Writes small objects to any S3 store, reads them back, and prints how many a second were saved
+    #[cfg(target_os = "linux")]
+    Objects(sectionstore_lab::writes::ObjectsAt),
     /// Times reads from homes behind NAT and relays, with and without open connections. Needs root
     #[cfg(target_os = "linux")]
     Routers(sectionstore_lab::routers::Routers),
@@ -179,6 +182,8 @@ fn main() -> Result<()> {
         Command::Reads(reads) => process::exit(i32::from(!reads.run(&binary)?)),
         #[cfg(target_os = "linux")]
         Command::Writes(writes) => process::exit(i32::from(!writes.run(&binary)?)),
+        #[cfg(target_os = "linux")]
+        Command::Objects(objects) => objects.run(),
         #[cfg(target_os = "linux")]
         Command::Routers(routers) => routers.run(&binary),
         Command::Run(options) => judged_run(&options),

@@ -15,17 +15,27 @@ pub struct S3 {
     region: String,
     bucket: String,
     credentials: Credentials,
+    /// What each key begins with.
+    prefix: String,
 }
 
 impl S3 {
+    /// The same bucket, with all objects in a folder that nothing else has.
+    #[must_use]
+    pub fn in_new_folder(&self) -> Self {
+        Self { prefix: format!("{:016x}/", fastrand::u64(..)), ..self.clone() }
+    }
+
     /// Where to upload the object `name`.
     pub fn put_url(&self, server: &str, name: &str) -> Result<String> {
-        Ok(self.at(server)?.put_object(Some(&self.credentials), name).sign(VALID).into())
+        let key = format!("{}{name}", self.prefix);
+        Ok(self.at(server)?.put_object(Some(&self.credentials), &key).sign(VALID).into())
     }
 
     /// Where to read it.
     pub fn get_url(&self, server: &str, name: &str) -> Result<String> {
-        Ok(self.at(server)?.get_object(Some(&self.credentials), name).sign(VALID).into())
+        let key = format!("{}{name}", self.prefix);
+        Ok(self.at(server)?.get_object(Some(&self.credentials), &key).sign(VALID).into())
     }
 
     fn at(&self, server: &str) -> Result<Bucket> {
@@ -41,6 +51,11 @@ impl FromStr for S3 {
             bail!("write REGION:BUCKET:KEY:SECRET");
         };
         let credentials = Credentials::new(key, secret);
-        Ok(Self { region: region.into(), bucket: bucket.into(), credentials })
+        Ok(Self {
+            region: region.into(),
+            bucket: bucket.into(),
+            credentials,
+            prefix: String::new(),
+        })
     }
 }

@@ -2,6 +2,7 @@
 
 mod beside;
 mod bulk;
+mod objects;
 
 use std::path::Path;
 use std::str::FromStr;
@@ -9,6 +10,7 @@ use std::str::FromStr;
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 
+pub use self::objects::ObjectsAt;
 use crate::reads::stage::{Paths, Stage};
 use crate::reads::table::{Playable, Table};
 use crate::reads::tally::Tally;
@@ -48,6 +50,8 @@ enum Kind {
     Bulk(bulk::Bulk),
     /// Reads in calm, and beside writes at a set pace
     Beside(beside::Beside),
+    /// Small objects through S3: one at a time, or a crowd beside rivals at other gateways
+    Objects(objects::Objects),
 }
 
 impl FromStr for Row {
@@ -83,6 +87,7 @@ impl Playable for Row {
         match &self.kind {
             Kind::Bulk(row) => row.play(stage, tally),
             Kind::Beside(row) => row.play(stage, tally),
+            Kind::Objects(row) => row.play(stage, tally),
         }
     }
 
