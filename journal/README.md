@@ -184,6 +184,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [bursts-of-lookups.md](bursts-of-lookups.md) | A new client's lookups run side by side. |
 | [put-via.md](put-via.md) | Sending each byte once. |
 | [s3.md](s3.md) | S3, and where its ETags and times are kept. |
+| [s3-writes.md](s3-writes.md) | Turns between gateways, early refusals, and the round trips of one object. |
 | [ranges.md](ranges.md) | One rule for ranges, and no invented answers for rclone. |
 | [panics.md](panics.md) | A library's panic costs one request, and ours still abort. |
 | [busy-names.md](busy-names.md) | A version a second, and the windows that counted entries. |

@@ -72,7 +72,7 @@ Of Garage's 71, most are for encryption, forms, lifecycles, or making and deleti
 - **aws hung for a minute after each empty file,** and failed with `'ETag'` if the connection's next request was a part. An empty body gets no `100 Continue`, and aws then keeps that answer's status for its next write. boto3 does not. Such a connection is now closed too.
 - **The test of `aws s3 sync` could fail by chance too.** An object's time is in whole seconds, so a file that is sent in the second of its making is sent again: 2 of 12 tries. Rounding up would hide a correction, so the test's files are now a day old.
   The test of the deny list also assumed that a ready gateway has found each line's chunks, and now waits for that.
-- **Rows were encrypted with a keystream of our own,** from BLAKE3, with the clock as its nonce and no tag. They now use ring's ChaCha20-Poly1305 and a random nonce, for about 20 bytes more each. With no cipher, a withdrawn folder's metadata would stay readable in shards that other folders need.
+- **Rows were encrypted with a keystream of our own,** from BLAKE3, with the clock as its nonce and no tag. They now use ring's ChaCha20-Poly1305 and a random nonce ([since changed](s3-writes.md)), for about 20 bytes more each. With no cipher, a withdrawn folder's metadata would stay readable in shards that other folders need.
 - **Races held.** For 50 s, six writers appended to one key with `If-Match` over two gateways, beside twelve with new keys and `put --into`. Pairs of nodes, or a gateway, were paused for 4 s of every 7.
   None of 601 acknowledged writes was lost, none of 183 refused ones took effect, and no read was stale or had another's ETag. No version stayed undecided for a minute, so that path has only been read.
 - **Access held:** unsigned calls, another bucket's keys, presigned URLs of both kinds with another method, key or header or after their end, a bucket with a route's name, and a copy of a withdrawn file into another bucket.
