@@ -2,6 +2,7 @@
 
 mod beside;
 mod bulk;
+mod objects;
 mod small;
 
 use std::path::Path;
@@ -10,6 +11,7 @@ use std::str::FromStr;
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 
+pub use self::objects::ObjectsAt;
 use crate::reads::stage::{Paths, Stage};
 use crate::reads::table::{Playable, Table};
 use crate::reads::tally::Tally;
@@ -51,6 +53,8 @@ enum Kind {
     Small(small::Small),
     /// Reads in calm, and beside writes at a set pace
     Beside(beside::Beside),
+    /// Small objects through S3: one at a time, or a crowd beside rivals at other gateways
+    Objects(objects::Objects),
 }
 
 impl FromStr for Row {
@@ -87,6 +91,7 @@ impl Playable for Row {
             Kind::Bulk(row) => row.play(stage, tally),
             Kind::Small(row) => row.play(stage, tally),
             Kind::Beside(row) => row.play(stage, tally),
+            Kind::Objects(row) => row.play(stage, tally),
         }
     }
 
