@@ -1,5 +1,7 @@
 //! A small made-up collection, so that a new network has something to read and to repair.
 
+mod register;
+
 use std::fs;
 use std::path::Path;
 
@@ -81,7 +83,8 @@ fn write(folder: &Path) -> std::io::Result<()> {
             files.push((format!("Census of 1911/{street}/page {number}.svg"), page));
         }
     }
-    files.into_iter().try_for_each(|(path, content)| {
+    let files = files.into_iter().map(|(path, text)| (path, text.into_bytes()));
+    files.chain(register::files()).try_for_each(|(path, content)| {
         let path = folder.join(path);
         fs::create_dir_all(path.parent().unwrap_or(folder))?;
         fs::write(path, content)
@@ -109,13 +112,18 @@ fn page(street: &str, number: usize, first_person: usize) -> String {
     ))
 }
 
-/// A drawing on old paper.
-fn sheet(drawing: &str) -> String {
+fn sheet(shapes: &str) -> String {
+    drawing(shapes, 1520)
+}
+
+/// On old paper, and so many pixels wide.
+fn drawing(shapes: &str, width: u32) -> String {
+    let height = width * 560 / 760;
     format!(
-        "<svg xmlns='http://www.w3.org/2000/svg' width='1520' height='1120' viewBox='0 0 760 560' \
+        "<svg xmlns='http://www.w3.org/2000/svg' width='{width}' height='{height}' viewBox='0 0 760 560' \
          font-family='serif' font-size='18' fill='#3d2f1c'><radialGradient id='p' r='.75'>\
          <stop offset='.6' stop-color='#f3e9d2'/><stop offset='1' stop-color='#dfcca0'/></radialGradient>\
-         <rect width='760' height='560' fill='url(#p)'/>{drawing}</svg>\n"
+         <rect width='760' height='560' fill='url(#p)'/>{shapes}</svg>\n"
     )
 }
 
