@@ -17,6 +17,9 @@ use crate::folder::{MAX_NESTING, is_safe_name};
 use crate::scan::{ListedFile, Tree};
 use crate::{Error, Exclusion, Obstacle, spelling};
 
+/// The folder that `prepare` keeps in a volume until it has ended there.
+pub const PREPARING: &str = ".sectionstore-preparing";
+
 /// A file or folder of which all can be saved.
 pub struct Listing {
     pub(crate) path: PathBuf,
@@ -58,6 +61,20 @@ impl Listing {
     /// How many files and folders are left out. A folder is one, whatever it holds.
     pub fn excluded(&self) -> usize {
         self.excluded
+    }
+
+    /// Gives the path of each file within it, with `/` between the names that they have on disk.
+    pub fn for_each_file(&self, mut visit: impl FnMut(&str)) {
+        let mut left = vec![(String::new(), &*self.tree)];
+        while let Some((start, tree)) = left.pop() {
+            let Tree::Folder(entries) = tree else { continue };
+            for (name, tree) in entries {
+                match tree {
+                    Tree::File(_) => visit(&format!("{start}{name}")),
+                    Tree::Folder(_) => left.push((format!("{start}{name}/"), tree)),
+                }
+            }
+        }
     }
 
     /// Lets the client of `network` save its map in `dir` meanwhile, which may lie within, as in a home folder. Its
@@ -173,6 +190,8 @@ impl Walk<'_> {
             "is a symbolic link: remove it, or replace it with a copy of what it points to"
         } else if !metadata.is_dir() {
             "is a device, socket or pipe: only plain files and folders can be saved"
+        } else if path.ends_with(PREPARING) {
+            "shows that `prepare` has not ended there: wait for it, or run it again"
         } else if nesting == MAX_NESTING {
             "is nested too deeply: move it nearer the top"
         } else {

@@ -18,6 +18,7 @@ mod mirrors;
 mod mishaps;
 mod nat;
 mod own_page;
+mod prepare;
 mod reading;
 mod readme;
 mod s3;

@@ -1,0 +1,97 @@
+//! `prepare`, and what `put` says of folders that need it.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use indicatif::ProgressBar;
+use sectionstore_client::Listing;
+use sectionstore_prepare::{Outdated, Remark, Summary, Survey, Watcher};
+
+use crate::console::{self, Console, count, note, program, quoted};
+
+/// The steps of the progress bar.
+const STEPS: f64 = 1e12;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder of one volume, or one with volumes at any depth
+    dir: PathBuf,
+}
+
+struct Terminal<'a> {
+    dir: &'a Path,
+    bar: ProgressBar,
+}
+
+impl Watcher for Terminal<'_> {
+    fn advance(&self, share: f64) {
+        self.bar.inc((share * STEPS) as u64);
+    }
+
+    fn remark(&self, Remark { path, text, is_problem }: Remark) {
+        let (start, path) = (if is_problem { "" } else { "note: " }, self.dir.join(path));
+        console::above_progress(|| note(format_args!("{start}{path:?} {text}.")));
+    }
+}
+
+impl Args {
+    pub fn run(self, console: Console) -> Result<()> {
+        let dir = &self.dir;
+        let terminal =
+            Terminal { dir, bar: console::progress("preparing {wide_bar} {percent}%, {eta} left") };
+        terminal.bar.set_length(STEPS as u64);
+        let summary = sectionstore_prepare::prepare(dir, cache().as_deref(), &terminal);
+        drop(terminal);
+        let summary = summary.with_context(|| format!("cannot prepare {dir:?}"))?;
+        let Summary { volumes, sheets, made, removed, remarks, missing } = &summary;
+        let [volumes, sheets, made] =
+            [(volumes, "volume"), (sheets, "sheet"), (made, "file")].map(|it| count(it.0, it.1));
+        console.report(
+            &summary,
+            format_args!("{volumes} with {sheets}: {made} made, {removed} removed"),
+        )?;
+        ensure!(missing.is_empty(), "{}", Vec::from_iter(missing.iter().copied()).join(". Also "));
+        match remarks.iter().filter(|it| it.is_problem).count() {
+            0 if summary.sheets + removed == 0 => {
+                bail!("{dir:?} has no scans, PDFs, films or recordings")
+            }
+            0 => Ok(note(format_args!(
+                "To publish it: {} put {} --into NAME/PATH",
+                program(),
+                quoted(dir)
+            ))),
+            problems => {
+                bail!("all else is prepared, but see to the {} above", count(problems, "problem"))
+            }
+        }
+    }
+}
+
+fn cache() -> Option<PathBuf> {
+    dirs::cache_dir().map(|it| it.join("sectionstore").join("prepare"))
+}
+
+/// Refuses JPEGs and texts from before a redaction, and points out scans that readers could not see.
+pub async fn check(path: &Path, listing: &Listing) -> Result<()> {
+    let (mut survey, top) = (Survey::default(), path.to_owned());
+    listing.for_each_file(|path| survey.add(path));
+    let (unseen, command) = (survey.unseen(), format!("`{} prepare {}`", program(), quoted(path)));
+    let look = move || sectionstore_prepare::outdated(&top, &survey, cache().as_deref());
+    let outdated = tokio::task::spawn_blocking(look).await?;
+    let Outdated { changed, gone } = outdated.context("cannot check what prepare has made")?;
+    if let Some(first) = changed.first() {
+        bail!(
+            "not saved: {first:?} has changed since pictures or text were made of it, so run {command}"
+        );
+    } else if let Some(first) = gone.first() {
+        note(format_args!(
+            "warning: {first:?} has gone, but the pictures or text that were made of it are saved. To remove those, run {command} first."
+        ));
+    } else if unseen > 0 {
+        note(format_args!(
+            "Browsers cannot show {} here: {command} adds JPEGs and thumbnails.",
+            count(unseen, "scan")
+        ));
+    }
+    Ok(())
+}

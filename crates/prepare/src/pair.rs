@@ -1,0 +1,146 @@
+//! Which files are one sheet, by their names alone.
+//!
+//! Files pair if their paths are equal but for words that name forms, leading zeros and extensions. A *series* is
+//! the files of one folder with one extension, and the *lead* is the folder with the most scans. A series that has no
+//! name in common with the lead pairs by its last numbers, if those are exactly the lead's. One that is numbered from
+//! 0 beside a lead from 1, or the other way round, does not pair at all.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use crate::Remark;
+use crate::names::{self, Hint, Kind, Words, split};
+
+const UNPAIRED: &str = "pairs with no scan: rename or remove it, or name it in sheets.csv";
+const SHIFTED: &str = "is in a series that is numbered one apart from the scans: rename those, or name them in \
+                       sheets.csv";
+const LEFT: &str =
+    "is no sheet's form, so it stays an ordinary file. Redact or withdraw it separately";
+
+#[derive(Clone, Debug)]
+pub struct File<'a> {
+    pub path: &'a str,
+    pub kind: Kind,
+    pub hint: Hint,
+    /// The key of its folder. A bag may have several.
+    pub part: String,
+    pub words: Words,
+}
+
+impl<'a> File<'a> {
+    pub fn new(path: &'a str) -> Self {
+        let (folder, words) = (Words::of(split(path).0), Words::of(names::stem(path)));
+        let hint = names::strongest(folder.hint.into_iter().chain(words.hint));
+        Self {
+            path,
+            kind: Kind::of(path),
+            hint: hint.unwrap_or(Hint::Plain),
+            part: folder.key,
+            words,
+        }
+    }
+
+    pub fn is_scan(&self) -> bool {
+        self.kind.is_sheet() && self.hint != Hint::Thumbnail
+    }
+
+    fn series(&self) -> (&'a str, &'a str, Hint) {
+        (split(self.path).0, names::extension(self.path), self.hint)
+    }
+}
+
+#[derive(Default)]
+pub struct Pairing<'a> {
+    /// In order, each with its files.
+    pub sheets: Vec<Vec<File<'a>>>,
+    pub remarks: Vec<Remark>,
+}
+
+pub fn pair<'a>(files: &[File<'a>]) -> Pairing<'a> {
+    let has_scans = files.iter().any(File::is_scan);
+    let is_sheet = |it: &File| if has_scans { it.is_scan() } else { it.kind <= Kind::Pdf };
+    let with_sheets =
+        BTreeSet::from_iter(files.iter().filter(|it| is_sheet(it)).map(|it| &*it.part));
+    let mut parts = BTreeMap::<_, Vec<_>>::new();
+    for file in files {
+        // Such as `thumbs/800`, or `ocr` beside `Bilder`.
+        let is_astray = !with_sheets.contains(&*file.part) && file.hint >= Hint::Text;
+        let only = with_sheets.first().filter(|_| is_astray && with_sheets.len() == 1);
+        parts.entry(only.copied().unwrap_or(&file.part)).or_default().push(file);
+    }
+    let mut pairing = Pairing::default();
+    parts.values().for_each(|files| pairing.add(files, &is_sheet));
+    pairing
+}
+
+impl<'a> Pairing<'a> {
+    fn add(&mut self, files: &[&File<'a>], is_sheet: &dyn Fn(&File) -> bool) {
+        let mut folders = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for file in files.iter().filter(|it| is_sheet(it)) {
+            folders.entry(split(file.path).0).or_default().insert(&*file.words.key, *file);
+        }
+        let weight =
+            |it: &BTreeMap<_, &File>| (it.len(), it.values().any(|it| it.kind == Kind::Scan));
+        let (home, lead) = folders.into_iter().max_by_key(|it| weight(&it.1)).unwrap_or_default();
+        let numbers =
+            BTreeMap::from_iter(lead.iter().map(|(key, it)| (it.words.last_number(), *key)));
+        let patterns = HashSet::<_>::from_iter(lead.values().map(|it| it.words.pattern()));
+        let mut all = BTreeMap::<_, Vec<_>>::new();
+        files.iter().for_each(|it| all.entry(it.series()).or_default().push(*it));
+        let mut sheets = BTreeMap::<&str, Vec<&File>>::new();
+        for ((folder, ..), series) in all {
+            let keys = BTreeSet::from_iter(series.iter().map(|it| &*it.words.key));
+            let own = BTreeSet::from_iter(series.iter().map(|it| it.words.last_number()));
+            let may_differ = folder != home || !is_sheet(series[0]);
+            if may_differ && is_shifted(&keys, &BTreeSet::from_iter(lead.keys().copied())) {
+                self.remarks.extend(series.iter().map(|it| Remark::problem(it.path, SHIFTED)));
+                continue;
+            }
+            let by_number = may_differ
+                && !own.contains(&None)
+                && [series.len(), lead.len()] == [own.len(); 2]
+                && own.iter().eq(numbers.keys())
+                && (own.len() > 1 || folder != home)
+                && keys.iter().all(|it| !lead.contains_key(it));
+            for file in series {
+                let key =
+                    if by_number { numbers[&file.words.last_number()] } else { &file.words.key };
+                sheets.entry(key).or_default().push(file);
+            }
+        }
+        // A cover may lie above the folders of forms.
+        let stands = |it: &&File| is_sheet(it) && [home, ""].contains(&split(it.path).0);
+        for sheet in sheets.into_values().flat_map(tell_apart) {
+            if sheet.iter().any(stands) {
+                self.sheets.push(sheet.into_iter().cloned().collect());
+                continue;
+            }
+            for file in sheet {
+                let is_in_a_series = file.words.last_number().is_some()
+                    && (file.hint == Hint::Text || patterns.contains(&file.words.pattern()));
+                if file.kind.is_sheet() || file.kind != Kind::Unknown && is_in_a_series {
+                    self.remarks.push(Remark::problem(file.path, UNPAIRED));
+                } else if file.kind == Kind::Pdf {
+                    self.remarks.push(Remark::notice(file.path, LEFT));
+                }
+            }
+        }
+    }
+}
+
+/// Whether each has one name more than they share, at opposite ends.
+fn is_shifted(a: &BTreeSet<&str>, b: &BTreeSet<&str>) -> bool {
+    let follows =
+        |a: &BTreeSet<&str>, b: &BTreeSet<&str>| a.iter().skip(1).eq(b.iter().take(b.len() - 1));
+    a.len() == b.len() && a.len() > 1 && (follows(a, b) || follows(b, a))
+}
+
+/// `page 1.tif` and `scan 1.tif` have one key, and are two sheets. Then only equal stems pair.
+fn tell_apart<'a, 'b>(files: Vec<&'b File<'a>>) -> Vec<Vec<&'b File<'a>>> {
+    let mut seen = HashSet::new();
+    if files.iter().filter(|it| it.kind <= Kind::Pdf).all(|it| seen.insert(it.series())) {
+        return vec![files];
+    }
+    let mut by_stem = BTreeMap::<_, Vec<_>>::new();
+    files.into_iter().for_each(|it| by_stem.entry(names::stem(it.path)).or_default().push(it));
+    by_stem.into_values().collect()
+}

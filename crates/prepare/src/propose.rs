@@ -1,0 +1,209 @@
+//! The sheets that a volume's METS and names give, before anything is made for them.
+//!
+//! An address in METS is never opened. It is only looked up among the volume's own files, so it cannot lead to
+//! another folder or to the network. A page also gets the files that pair by name with its own.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use percent_encoding::percent_decode_str;
+use sectionstore_client::sheets::{About, Sheet};
+use sectionstore_client::spelling;
+
+use crate::Remark;
+use crate::mets::Mets;
+use crate::names::{self, Hint, Kind, Words, join, ranked, split};
+use crate::pair::{File, Pairing, pair};
+use crate::volumes::Volume;
+
+#[derive(Debug, Default)]
+pub struct Proposal {
+    /// One for each file with many pages, too.
+    pub sheets: Vec<Sheet>,
+    pub about: About,
+    pub remarks: Vec<Remark>,
+}
+
+pub fn propose(volume: &Volume, mets: &[(&str, Mets)]) -> Proposal {
+    let is_content = |it: &&String| {
+        (!volume.is_bag || it.starts_with("data/"))
+            && !volume.mets.contains(it)
+            && !["sheets.csv", "about.txt"].contains(&&*it.to_lowercase())
+    };
+    let files = Vec::from_iter(volume.files.iter().filter(is_content).map(|it| File::new(it)));
+    let Pairing { sheets, mut remarks } = pair(&files);
+    let groups = if mets.is_empty() {
+        let has_parts = sheets.iter().any(|it| it[0].part != sheets[0][0].part);
+        Vec::from_iter(sheets.into_iter().map(|it| (label(&it, has_parts), it)))
+    } else {
+        follow(mets, &files, &sheets, &mut remarks)
+    };
+    let about = mets.first().map(|it| it.1.about.clone());
+    // Copies of one METS agree, and the issues in a bag do not.
+    let about =
+        about.filter(|about| mets.iter().all(|it| it.1.about == *about)).unwrap_or_default();
+    Proposal {
+        sheets: groups.into_iter().map(|(label, it)| sheet(label, it)).collect(),
+        about,
+        remarks,
+    }
+}
+
+fn label(files: &[File], has_parts: bool) -> String {
+    let file = files.iter().min_by_key(|it| (!it.is_scan(), it.kind)).expect("a sheet has a file");
+    let name = match file.words.key.parse::<u64>() {
+        Ok(number) => number.to_string(),
+        Err(_) => names::stem(file.path).to_owned(),
+    };
+    let folders = split(file.path).0.split('/');
+    let folders = folders.filter(|it| has_parts && *it != "data" && !Words::of(it).key.is_empty());
+    Vec::from_iter(folders.chain([&*name])).join(", ")
+}
+
+/// The pages of the METS files, each with its label and files.
+fn follow<'a>(
+    mets: &[(&str, Mets)],
+    files: &[File<'a>],
+    by_name: &[Vec<File<'a>>],
+    remarks: &mut Vec<Remark>,
+) -> Vec<(String, Vec<File<'a>>)> {
+    let (index, mut pages, mut missing) = (Index::of(files), Vec::new(), Vec::new());
+    let mut named = HashSet::new();
+    let has_parts = mets.iter().any(|it| split(it.0).0 != split(mets[0].0).0);
+    for (path, Mets { about, pages: stated }) in mets {
+        let (home, earlier) = (split(path).0, named.clone());
+        let is_below = |it: &&Vec<File>| names::upwards(it[0].path).any(|it| it == home);
+        // Goobi's working copy may name no files, and then means the scans in their order.
+        let is_bare = stated.iter().all(|it| it.hrefs.is_empty());
+        let in_order = Vec::from_iter(by_name.iter().filter(|it| is_bare && is_below(it)));
+        for (number, page) in (1..).zip(stated) {
+            let mut found = Vec::<File>::new();
+            for (href, hint) in &page.hrefs {
+                let file =
+                    index.find(home, href).filter(|it| found.iter().all(|of| of.path != it.path));
+                found.extend(file.map(|it| File { hint: hint.unwrap_or(it.hint), ..it.clone() }));
+            }
+            if found.is_empty() && in_order.len() == stated.len() {
+                found.clone_from(in_order[number - 1]);
+            } else if found.is_empty() {
+                found.extend(page.hrefs.iter().find_map(|it| index.guess(home, &it.0)).cloned());
+            }
+            // Chronicling America has a second, signed copy of each METS.
+            if !found.iter().any(|it| it.kind <= Kind::Pdf && earlier.contains(it.path)) {
+                let label = page.label.clone().unwrap_or_else(|| number.to_string());
+                let title = about.title.as_deref().filter(|_| has_parts);
+                named.extend(found.iter().map(|it| it.path));
+                pages.push((Vec::from_iter(title.into_iter().chain([&*label])).join(", "), found));
+                missing.push(Remark::problem(
+                    path,
+                    format!("has a page {number} with no scan in this folder"),
+                ));
+            }
+        }
+    }
+    let sheet_of = by_name.iter().flat_map(|sheet| sheet.iter().map(move |it| (it.path, sheet)));
+    let (sheet_of, mut missing) = (HashMap::<_, _>::from_iter(sheet_of), missing.into_iter());
+    let mut used = HashSet::new();
+    pages.retain_mut(|(_, files)| {
+        let alike =
+            Vec::from_iter(files.iter().filter_map(|it| sheet_of.get(it.path).copied()).flatten());
+        files.extend(alike.into_iter().filter(|it| named.insert(it.path)).cloned());
+        let has_a_scan = files.iter().any(|it| it.kind <= Kind::Pdf);
+        used.extend(files.iter().filter(|_| has_a_scan).map(|it| it.path));
+        remarks.extend(missing.next().filter(|_| !has_a_scan));
+        has_a_scan
+    });
+    remarks.retain(|it| !used.contains(&*it.path));
+    let strays = by_name.iter().flatten().filter(|it| !used.contains(it.path));
+    let why = "is on no page of the METS: remove it, or name it there or in sheets.csv";
+    remarks.extend(strays.map(|it| Remark::problem(it.path, why)));
+    pages
+}
+
+/// A volume's files, to look addresses up in.
+struct Index<'a, 'b> {
+    by_name: HashMap<String, Vec<&'b File<'a>>>,
+    scans_by_stem: HashMap<String, Vec<&'b File<'a>>>,
+}
+
+impl<'a, 'b> Index<'a, 'b> {
+    fn of(files: &'b [File<'a>]) -> Self {
+        let mut index = Self { by_name: HashMap::new(), scans_by_stem: HashMap::new() };
+        for file in files {
+            index.by_name.entry(fold(split(file.path).1)).or_default().push(file);
+            if file.is_scan() {
+                index.scans_by_stem.entry(fold(names::stem(file.path))).or_default().push(file);
+            }
+        }
+        index
+    }
+
+    /// The one file below `home` whose path ends most like `href`. Exports keep the addresses of their servers.
+    fn find(&self, home: &str, href: &str) -> Option<&'b File<'a>> {
+        spellings(href).into_iter().find_map(|href| {
+            let mut scored = BTreeMap::<_, Vec<_>>::new();
+            let exact = join(&fold(home), href.trim_start_matches("./"));
+            for file in self.by_name.get(split(&href).1)?.iter().filter(|it| is_below(it, home)) {
+                let path = fold(file.path);
+                let common =
+                    path.rsplit('/').zip(href.rsplit('/')).take_while(|(a, b)| a == b).count();
+                // `THUMBS/7.jpg` must not pass for a `DEFAULT/7.jpg` that is not there, but for `guess`.
+                let [ours, theirs] = [&path, &href].map(|it| Words::of(split(split(it).0).1).hint);
+                if common > 1 || path == exact || ours.is_none() || ours == theirs {
+                    scored.entry((path == exact, common)).or_default().push(*file);
+                }
+            }
+            scored.pop_last().and_then(|(_, best)| (best.len() == 1).then(|| best[0]))
+        })
+    }
+
+    /// A scan with the stem of a name in `href`, which an image server has in the middle.
+    fn guess(&self, home: &str, href: &str) -> Option<&'b File<'a>> {
+        let [_, href] = spellings(href);
+        let mut names = href.rsplit(['/', '=', '&', '?']).enumerate();
+        names.find_map(|(from_end, name)| {
+            let is_a_file = from_end == 0 || Kind::of(name).is_sheet() || name.len() > 3;
+            let scans = self.scans_by_stem.get(names::stem(name)).filter(|_| is_a_file)?;
+            let scans = Vec::from_iter(scans.iter().filter(|it| is_below(it, home)));
+            scans
+                .first()
+                .filter(|first| scans.iter().all(|it| it.part == first.part))
+                .map(|it| **it)
+        })
+    }
+}
+
+fn is_below(file: &File, home: &str) -> bool {
+    names::upwards(file.path).any(|it| it == home)
+}
+
+fn fold(text: &str) -> String {
+    spelling::canonical(text).to_lowercase()
+}
+
+/// Some exports escape their addresses, and some do not.
+fn spellings(href: &str) -> [String; 2] {
+    [href, &percent_decode_str(href).decode_utf8_lossy()].map(|it| fold(it).replace('\\', "/"))
+}
+
+/// Gives each file its column.
+fn sheet(label: String, mut files: Vec<File>) -> Sheet {
+    files.sort_by_key(|it| (ranked(it.path), it.hint, it.path));
+    let mut take = |rank: &dyn Fn(&File) -> Option<(Kind, Hint)>| {
+        let ranks = files.iter().enumerate().filter_map(|(at, it)| Some((rank(it)?, at)));
+        ranks.min().map(|(_, at)| files.remove(at).path.to_owned())
+    };
+    let when = |wanted: bool, it: &File| wanted.then_some((it.kind, Hint::Plain));
+    let thumbnail = take(&|it| when(it.kind == Kind::Picture && it.hint == Hint::Thumbnail, it));
+    let image =
+        take(&|it| (it.kind <= Kind::Picture && it.is_scan()).then_some((it.kind, it.hint)));
+    let scans = |it: &File| it.is_scan() && it.kind >= Kind::Scan;
+    let master = take(&|it| {
+        scans(it)
+            .then_some((it.kind, if it.hint == Hint::Master { Hint::Access } else { Hint::Plain }))
+    })
+    .or_else(|| take(&|it| when(it.is_scan() && it.hint == Hint::Master, it)))
+    .or_else(|| take(&|it| when(image.is_none() && it.kind == Kind::Pdf, it)));
+    let text = take(&|it| when(it.kind == Kind::Text, it));
+    let others = files.into_iter().map(|it| it.path.to_owned()).collect();
+    Sheet { label, image, thumbnail, master, text, others }
+}

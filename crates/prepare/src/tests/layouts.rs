@@ -1,0 +1,190 @@
+//! Which folders are volumes, and which files are one sheet.
+
+use super::Memory;
+
+fn tables(memory: &Memory) -> String {
+    Vec::from_iter(memory.all().into_keys().filter(|it| it.ends_with("sheets.csv"))).join(" ")
+}
+
+#[test]
+fn forms_pair_across_folders_suffixes_and_zeros_in_the_order_of_their_numbers() {
+    let memory = Memory::of(
+        "master/00{02,10}.tif access/{2,10}_access.jpg ocr/page_{2,10}.{txt,xml} thumbs/2.jpg notes.txt",
+    );
+    assert_eq!(memory.run(), "");
+    assert_eq!(
+        memory.rows(""),
+        [
+            "2: access/2_access.jpg thumbs/2.jpg master/0002.tif ocr/page_2.txt ocr/page_2.xml",
+            "10: access/10_access.jpg master/0010.tif ocr/page_10.txt ocr/page_10.xml"
+        ]
+    );
+}
+
+#[test]
+fn each_folder_of_a_tree_is_a_volume_unless_it_is_named_for_a_form() {
+    let memory = Memory::of(
+        "{1881,1891}/{tif/1.tif,ocr/1.txt} Parish_scans/1.tif Town_scans/1.jpg letters/1.txt x/{Bilder/1.jpg,ocr/1.txt}",
+    );
+    assert_eq!(memory.run(), "");
+    assert_eq!(
+        tables(&memory),
+        "1881/sheets.csv 1891/sheets.csv Parish_scans/sheets.csv Town_scans/sheets.csv x/sheets.csv"
+    );
+    assert_eq!(memory.rows("x"), ["1: Bilder/1.jpg ocr/1.txt"]);
+    let files = memory.all();
+    assert_eq!((memory.run(), memory.all()), (String::new(), files));
+}
+
+#[test]
+fn a_bag_is_one_volume_and_its_payload_stays_as_it_is() {
+    let memory =
+        Memory::of("b/{bagit,bag-info,manifest-sha256}.txt b/data/{1881,1891}/1.{tif,txt}");
+    assert_eq!(memory.run(), "");
+    assert_eq!(
+        memory.rows("b"),
+        ["1881, 1: data/1881/1.tif data/1881/1.txt", "1891, 1: data/1891/1.tif data/1891/1.txt"]
+    );
+    assert_eq!(memory.all().keys().filter(|it| it.starts_with("b/data")).count(), 4);
+}
+
+#[test]
+fn what_cannot_be_paired_or_read_is_named_and_the_rest_is_done() {
+    let memory = Memory::of("tif/{1,2,3}.tif ocr/{1,7}.txt jpg/other.jpg");
+    memory.set("tif/2.tif", "damaged");
+    assert_eq!(memory.run(), "jpg/other.jpg ocr/7.txt tif/2.tif");
+    assert_eq!(memory.rows(""), ["1: tif/1.tif ocr/1.txt", "2: tif/2.tif", "3: tif/3.tif"]);
+    assert_eq!(memory.text("sheets.files/thumbnails/tif/3.tif.jpg"), "Thumbnail Image tif/3.tif");
+}
+
+#[test]
+fn texts_that_are_numbered_one_apart_from_their_scans_do_not_pair() {
+    let memory = Memory::of("tif/{0,1,2}.tif ocr/{1,2,3}.txt");
+    assert_eq!(memory.run(), "ocr/1.txt ocr/2.txt ocr/3.txt");
+    assert_eq!(memory.rows(""), ["0: tif/0.tif", "1: tif/1.tif", "2: tif/2.tif"]);
+}
+
+#[test]
+fn series_with_other_names_pair_only_if_all_their_numbers_agree() {
+    let memory = Memory::of("tif/IMG_m{1,2}.tif jpg/vol_{1,2}.jpg ocr/vol_2.txt");
+    assert_eq!(memory.run(), "ocr/vol_2.txt");
+    assert_eq!(memory.rows("")[1], "vol_2: jpg/vol_2.jpg tif/IMG_m2.tif");
+}
+
+#[test]
+fn two_scans_whose_names_differ_only_in_a_word_for_a_form_are_two_sheets() {
+    let memory = Memory::of("{page,scan}1.{tif,txt}");
+    assert_eq!(memory.run(), "");
+    assert_eq!(memory.rows(""), ["1: page1.tif page1.txt", "1: scan1.tif scan1.txt"]);
+}
+
+#[test]
+fn a_film_shows_its_playable_form() {
+    let memory = Memory::of("fair.{mov,mp4,vtt} talk.mxf");
+    assert_eq!(memory.run(), "");
+    assert_eq!(memory.rows(""), ["fair: fair.mp4 fair.mov fair.vtt", "talk: talk.mxf"]);
+}
+
+#[test]
+fn a_cameras_raw_file_is_a_form_of_its_tiff_and_is_named_if_it_has_none() {
+    let memory = Memory::of("raw/{1,2}.dng tif/1.tif");
+    assert_eq!(memory.run(), "raw/2.dng");
+    assert_eq!(memory.rows(""), ["1: tif/1.tif raw/1.dng", "2: raw/2.dng"]);
+}
+
+#[test]
+fn each_page_of_a_file_is_a_sheet_with_its_own_text() {
+    let memory = Memory::default();
+    memory.set("deed.tif", "one|two");
+    memory.set("deed.txt", "first|second");
+    assert_eq!(memory.run(), "");
+    assert_eq!(memory.rows(""), ["1: deed.tif deed.txt", "2: deed.tif deed.txt"]);
+    assert_eq!(memory.text("sheets.files/texts/deed.txt.0002.txt"), "Text second");
+}
+
+#[test]
+fn an_exports_own_forms_are_named_when_their_master_changes_or_goes() {
+    let memory = Memory::of("tif/{1,2,3}.tif jpg/{1,2,3}.jpg ocr/1.txt");
+    assert_eq!(memory.run(), "");
+    memory.set("tif/1.tif", "redacted");
+    memory.take("tif/2.tif");
+    assert_eq!(memory.run(), "jpg/1.jpg jpg/2.jpg ocr/1.txt");
+    assert_eq!(memory.run(), "");
+}
+
+/// Each page has a label and the addresses of its files.
+fn mets(pages: &[(&str, &[&str])]) -> String {
+    let (mut files, mut divs) = (String::new(), String::new());
+    for (page, (label, hrefs)) in pages.iter().enumerate() {
+        let mut pointers = String::new();
+        for (form, href) in hrefs.iter().enumerate() {
+            files += &format!("<file ID='f{page}-{form}'><FLocat href='{href}'/></file>");
+            pointers += &format!("<fptr FILEID='f{page}-{form}'/>");
+        }
+        divs =
+            format!("<div TYPE='page' ORDER='{page}' ORDERLABEL='{label}'>{pointers}</div>{divs}");
+    }
+    format!(
+        "<mets LABEL='Burials'><fileSec>{files}</fileSec><structMap TYPE='PHYSICAL'><div>{divs}</div></structMap></mets>"
+    )
+}
+
+#[test]
+fn mets_gives_the_order_and_labels_and_its_addresses_lead_only_to_the_volumes_own_files() {
+    let memory = Memory::of("v/{a,b%c,stray}.tif v/words.txt secret.tif");
+    memory.set(
+        "v/mets.xml",
+        mets(&[
+            ("iv", &["https://archive.example/x/b%25c.tif", "words.txt"]),
+            ("v", &["../secret.tif", "file:///secret.tif"]),
+            ("uncounted", &["https://archive.example/iiif/a.jp2/full/max/0/default.jpg"]),
+        ]),
+    );
+    assert_eq!(memory.run(), "v/mets.xml v/stray.tif");
+    assert_eq!(memory.rows("v"), ["iv: b%c.tif words.txt", "3: a.tif"]);
+}
+
+#[test]
+fn the_title_of_mets_is_written_only_where_staff_have_none() {
+    let memory = Memory::of("{a,b}/1.tif b/ABOUT.TXT");
+    let title = |title| {
+        ["a", "b"].map(|it| {
+            memory.set(
+                &format!("{it}/meta.xml"),
+                mets(&[("1", &["1.tif"])]).replace("Burials", title),
+            )
+        })
+    };
+    for name in ["Burials", "Baptisms"] {
+        title(name);
+        assert_eq!(
+            (memory.run(), memory.text("a/About.txt")),
+            (String::new(), format!("Title: {name}\n"))
+        );
+    }
+    memory.set("a/About.txt", "Ours");
+    title("Marriages");
+    assert_eq!((memory.run(), memory.text("a/About.txt")), (String::new(), "Ours".into()));
+    assert!(!memory.all().contains_key("b/About.txt"));
+}
+
+#[test]
+fn bad_mets_is_refused_with_its_cause_and_a_redaction_still_takes_effect() {
+    let good = mets(&[("1r", &["1.tif"])]);
+    for (bad, cause) in [
+        (good[..80].to_owned(), "not plain XML"),
+        (format!("<!DOCTYPE mets [<!ENTITY a SYSTEM 'a.txt'>]>{good}"), "DTD"),
+        (good.replace("FILEID='f", "FILEID='g"), "which no file is"),
+        (format!("<mets>{}", "<div>".repeat(100_000)), "nested"),
+    ] {
+        let memory = Memory::of("1.tif");
+        memory.set("meta.xml", &good);
+        memory.run();
+        memory.set("meta.xml", bad);
+        memory.set("1.tif", "redacted");
+        let problems = memory.try_run().unwrap();
+        assert!(problems["meta.xml"].contains(cause), "{problems:?}");
+        assert_eq!(memory.rows(""), ["1r: 1.tif"]);
+        assert!(memory.all().keys().all(|it| !it.ends_with(".jpg")));
+    }
+}

@@ -1,0 +1,77 @@
+//! Tables that staff have written or edited.
+
+use super::{Memory, TABLE};
+
+const HEADER: &str = "label,image,thumbnail,master,text";
+
+#[test]
+fn a_spreadsheets_table_is_not_rewritten_until_its_files_change_and_then_keeps_its_columns() {
+    let memory = Memory::of("{1,2}.tif");
+    memory.run();
+    let lines = Vec::from_iter(memory.text(TABLE).lines().map(|it| it.replace(',', ";")));
+    let saved = format!("{};Notes\r\nä{};torn, stained\r\n{}\r\n", lines[0], lines[2], lines[1]);
+    memory.set(TABLE, &saved);
+    assert_eq!((memory.run(), memory.text(TABLE)), (String::new(), saved));
+    memory.set("2a.tif", "new");
+    memory.set("1.txt", "text");
+    assert_eq!(memory.run(), "");
+    assert_eq!(memory.rows(""), ["ä2: 2.tif", "2a: 2a.tif", "1: 1.tif 1.txt"]);
+    assert!(
+        memory.text(TABLE).contains(",Notes\n")
+            && memory.text(TABLE).contains(",\"torn, stained\"\n")
+    );
+}
+
+#[test]
+fn staff_can_pair_what_names_cannot() {
+    let memory = Memory::of("Bilder/a.tif Fotos/b.tif ocr/7.txt");
+    memory.set(TABLE, format!("{HEADER}\nB,Fotos/b.tif,,,ocr/7.txt\nA,,,Bilder/a.tif,\n"));
+    assert_eq!(memory.run(), "");
+    assert_eq!(memory.rows(""), ["B: Fotos/b.tif ocr/7.txt", "A: Bilder/a.tif"]);
+    assert_eq!(memory.text("sheets.files/images/Fotos/b.tif.jpg"), "Image Fotos/b.tif");
+}
+
+#[test]
+fn a_bad_table_is_refused_with_its_cause_and_nothing_changes() {
+    for (table, cause) in [
+        (format!("{HEADER}\n1,,,l.tif,"), "no such file"),
+        (format!("{HEADER}\n1,,,../1.tif,"), "outside"),
+        (format!("{HEADER}\n\"1,,,1.tif,\n2,,,1.tif,"), "quote"),
+        ("label,picture\n1,1.tif".into(), "column"),
+    ] {
+        let memory = Memory::of("1.tif");
+        memory.run();
+        memory.set(TABLE, table);
+        let files = memory.all();
+        assert!(memory.try_run().unwrap()[TABLE].contains(cause), "{cause}");
+        assert_eq!(memory.all(), files);
+    }
+}
+
+#[test]
+fn outputs_that_the_note_lacks_are_named_and_neither_used_nor_changed() {
+    let memory = Memory::of("1.tif sheets.files/images/1.tif.jpg");
+    assert_eq!(memory.run(), "sheets.files/images/1.tif.jpg");
+    assert_eq!(memory.text("sheets.files/images/1.tif.jpg"), "sheets.files/images/1.tif.jpg");
+    assert!(!memory.text(TABLE).contains("jpg"));
+}
+
+#[test]
+fn a_name_that_no_table_can_hold_costs_only_its_own_sheet() {
+    let memory = Memory::of("1.tif a\\b.tif");
+    assert_eq!((memory.run(), memory.rows("")), ("a\\b.tif".into(), vec!["1: 1.tif".into()]));
+}
+
+#[test]
+fn labels_outlast_a_time_in_which_all_scans_are_away() {
+    let memory = Memory::of("{1,2,3}{0,1,2,3,4,5,6}.tif");
+    memory.run();
+    memory.set(TABLE, memory.text(TABLE).replace("\n10,", "\nCover,"));
+    let files = memory.all();
+    let scans = Vec::from_iter(files.iter().filter(|it| it.0.ends_with(".tif")));
+    scans.iter().for_each(|it| _ = memory.take(it.0));
+    assert!(memory.try_run().unwrap()[TABLE].contains("would lose 21 rows"));
+    assert!(memory.all().keys().all(|it| !it.ends_with(".jpg")));
+    scans.iter().for_each(|it| memory.set(it.0, it.1));
+    assert_eq!((memory.run(), &memory.all()[TABLE]), (String::new(), &files[TABLE]));
+}
