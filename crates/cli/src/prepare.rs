@@ -51,19 +51,15 @@ impl Args {
             format_args!("{volumes} with {sheets}: {made} made, {removed} removed"),
         )?;
         ensure!(missing.is_empty(), "{}", Vec::from_iter(missing.iter().copied()).join(". Also "));
-        match remarks.iter().filter(|it| it.is_problem).count() {
-            0 if summary.sheets + removed == 0 => {
-                bail!("{dir:?} has no scans, PDFs, films or recordings")
-            }
-            0 => Ok(note(format_args!(
-                "To publish it: {} put {} --into NAME/PATH",
-                program(),
-                quoted(dir)
-            ))),
-            problems => {
-                bail!("all else is prepared, but see to the {} above", count(problems, "problem"))
-            }
-        }
+        let problems = remarks.iter().filter(|it| it.is_problem).count();
+        ensure!(
+            problems == 0,
+            "all else is prepared, but see to the {} above",
+            count(problems, "problem")
+        );
+        ensure!(summary.sheets + removed > 0, "{dir:?} has no scans, PDFs, films or recordings");
+        note(format_args!("To publish it: {} put {} --into NAME/PATH", program(), quoted(dir)));
+        Ok(())
     }
 }
 
