@@ -81,7 +81,8 @@ pub async fn check(path: &Path, listing: &Listing) -> Result<()> {
         );
     } else if let Some(first) = gone.first() {
         note(format_args!(
-            "warning: {first:?} has gone, but the pictures or text that were made of it are saved. To remove those, run {command} first."
+            "warning: {first:?} has gone, but the pictures or text that were made of it are saved. \
+             To remove those, run {command} first."
         ));
     } else if unseen > 0 {
         note(format_args!(

@@ -11,7 +11,8 @@ use crate::guide::Guide;
 use crate::shell::Shell;
 
 /// `grey PATH LEVEL` makes a scan in the format of its extension.
-const GREY: &str = r#"grey() { vips black b.v 600 400 --bands 3; vips linear b.v l.v 1 "$2" --uchar; vips copy l.v "$1" --interpretation srgb; }"#;
+const GREY: &str = r#"grey() { vips black b.v 600 400 --bands 3; vips linear b.v l.v 1 "$2" --uchar
+    vips copy l.v "$1" --interpretation srgb; }"#;
 
 fn export(name: &str) -> Result<()> {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/system/prepare_exports.py");
@@ -156,7 +157,12 @@ fn put_saves_nothing_from_before_a_redaction_nor_from_a_killed_run() -> Result<(
     shell.refuses("put v", "\"1.tif\" has changed since");
 
     // This `vips` waits until its caller has gone.
-    shell.script("mkdir slow; printf '#!/bin/sh\\ntouch $HOME/begun; while kill -0 $PPID; do sleep 0.1; done' > slow/vips; chmod +x slow/vips")?;
+    shell.script("mkdir slow")?;
+    shell.write(
+        "slow/vips",
+        "#!/bin/sh\ntouch $HOME/begun; while kill -0 $PPID; do sleep 0.1; done",
+    );
+    shell.script("chmod +x slow/vips")?;
     let slow = shell.start(shell.bash(&format!("PATH=$PWD/slow:$PATH exec {prepare}")), "log");
     wait_for("a conversion", || shell.script("test -e begun"))?;
     assert!(shell.script(&format!("! {prepare} 2>&1"))?.contains("another prepare is at work"));

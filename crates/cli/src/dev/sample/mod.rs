@@ -16,6 +16,8 @@ use crate::console::note;
 pub const NAME: &str = "sample";
 /// What the gateways call it.
 pub const TITLE: &str = "Eastmere Town Archive";
+/// The register takes 200 kB of each disk. Smaller disks than this are given to see them fill, so they go without it.
+const LEAST_ROOM_BYTES: u64 = 10_000_000;
 /// Each with the number of its pages.
 const STREETS: [(&str, usize); 3] = [("Harbour Lane", 12), ("Mill Road", 3), ("Orchard Row", 2)];
 const GIVEN: [&str; 7] = ["Ada", "Boris", "Clara", "Dmitri", "Edith", "Felix", "Greta"];
@@ -53,7 +55,8 @@ stroke='#9c5b43' stroke-width='15' stroke-dasharray='20 7'/>\
 /// brought back keeps the versions that it has.
 pub async fn save(home: &NetworkDir) -> Result<()> {
     let (folder, roster) = (home.path().join("sample"), Roster::load(home)?);
-    write(&folder).context("cannot write the sample collection")?;
+    let has_room = roster.settings.limits.capacity.is_none_or(|it| it >= LEAST_ROOM_BYTES);
+    write(&folder, has_room).context("cannot write the sample collection")?;
     let client = Client::connect(&roster.ticket.parse()?, None).await?;
     let published = publish(&client, &roster.grant.parse()?, &folder).await;
     client.close().await;
@@ -70,7 +73,7 @@ async fn publish(client: &Client, grant: &Grant, folder: &Path) -> Result<()> {
     }
 }
 
-fn write(folder: &Path) -> std::io::Result<()> {
+fn write(folder: &Path, has_room: bool) -> std::io::Result<()> {
     let mut files = vec![
         ("About.txt".to_owned(), ABOUT.to_owned()),
         ("Guide to the census.pdf".to_owned(), pdf("The census of 1911")),
@@ -84,11 +87,13 @@ fn write(folder: &Path) -> std::io::Result<()> {
         }
     }
     let files = files.into_iter().map(|(path, text)| (path, text.into_bytes()));
-    files.chain(register::files()).try_for_each(|(path, content)| {
-        let path = folder.join(path);
-        fs::create_dir_all(path.parent().unwrap_or(folder))?;
-        fs::write(path, content)
-    })
+    files.chain(register::files().into_iter().filter(|_| has_room)).try_for_each(
+        |(path, content)| {
+            let path = folder.join(path);
+            fs::create_dir_all(path.parent().unwrap_or(folder))?;
+            fs::write(path, content)
+        },
+    )
 }
 
 fn page(street: &str, number: usize, first_person: usize) -> String {
