@@ -27,16 +27,30 @@ pub struct File<'a> {
 }
 
 impl<'a> File<'a> {
-    pub fn new(path: &'a str) -> Self {
-        let (folder, words) = (Words::of(split(path).0), Words::of(names::stem(path)));
-        let hint = names::strongest(folder.hint.into_iter().chain(words.hint));
-        Self {
-            path,
-            kind: Kind::of(path),
-            hint: hint.unwrap_or(Hint::Plain),
-            part: folder.key,
-            words,
+    /// A word such as `TN` makes files thumbnails only if some of them have the names of scans, or if a folder is
+    /// called just that.
+    pub fn all(paths: impl Iterator<Item = &'a str>) -> Vec<Self> {
+        let mut files = Vec::from_iter(paths.map(|path| {
+            let (folder, words) = (Words::of(split(path).0), Words::of(names::stem(path)));
+            let hint =
+                names::strongest(folder.hint.into_iter().chain(words.hint)).unwrap_or(Hint::Plain);
+            Self { path, kind: Kind::of(path), hint, part: folder.key, words }
+        }));
+        let scans =
+            HashSet::<_>::from_iter(files.iter().filter(|it| it.is_scan()).map(|it| &it.words.key));
+        let is_for_thumbnails = |it: Words| it.is_only_a_form() && it.hint == Some(Hint::Thumbnail);
+        let mut small =
+            files.iter().filter(|it| it.hint == Hint::Thumbnail && it.kind == Kind::Picture);
+        if !small.any(|it| {
+            scans.contains(&it.words.key)
+                || split(it.path).0.split('/').map(Words::of).any(is_for_thumbnails)
+        }) {
+            files
+                .iter_mut()
+                .filter(|it| it.hint == Hint::Thumbnail)
+                .for_each(|it| it.hint = Hint::Plain);
         }
+        files
     }
 
     pub fn is_scan(&self) -> bool {
@@ -119,7 +133,9 @@ impl<'a> Pairing<'a> {
                     && (file.hint == Hint::Text || patterns.contains(&file.words.pattern()));
                 if file.kind.is_sheet() || file.kind != Kind::Unknown && is_in_a_series {
                     self.remarks.push(Remark::problem(file.path, UNPAIRED));
-                } else if file.kind == Kind::Pdf {
+                } else if file.kind == Kind::Pdf
+                    || file.kind == Kind::Text && file.hint == Hint::Text
+                {
                     self.remarks.push(Remark::notice(file.path, LEFT));
                 }
             }
@@ -137,7 +153,14 @@ fn is_shifted(a: &BTreeSet<&str>, b: &BTreeSet<&str>) -> bool {
 /// `page 1.tif` and `scan 1.tif` have one key, and are two sheets. Then only equal stems pair.
 fn tell_apart<'a, 'b>(files: Vec<&'b File<'a>>) -> Vec<Vec<&'b File<'a>>> {
     let mut seen = HashSet::new();
-    if files.iter().filter(|it| it.kind <= Kind::Pdf).all(|it| seen.insert(it.series())) {
+    let is_first = |it: &&File<'a>| {
+        // `small map.tif` is no form of `large map.tif`.
+        let is_master = it.kind == Kind::Scan && it.hint == Hint::Small;
+        seen.insert(
+            File { hint: if is_master { Hint::Plain } else { it.hint }, ..(*it).clone() }.series(),
+        )
+    };
+    if files.iter().filter(|it| it.kind <= Kind::Pdf).all(is_first) {
         return vec![files];
     }
     let mut by_stem = BTreeMap::<_, Vec<_>>::new();

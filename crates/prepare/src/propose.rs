@@ -29,7 +29,7 @@ pub fn propose(volume: &Volume, mets: &[(&str, Mets)]) -> Proposal {
             && !volume.mets.contains(it)
             && !["sheets.csv", "about.txt"].contains(&&*it.to_lowercase())
     };
-    let files = Vec::from_iter(volume.files.iter().filter(is_content).map(|it| File::new(it)));
+    let files = File::all(volume.files.iter().filter(is_content).map(|it| &**it));
     let Pairing { sheets, mut remarks } = pair(&files);
     let groups = if mets.is_empty() {
         let has_parts = sheets.iter().any(|it| it[0].part != sheets[0][0].part);
@@ -37,10 +37,11 @@ pub fn propose(volume: &Volume, mets: &[(&str, Mets)]) -> Proposal {
     } else {
         follow(mets, &files, &sheets, &mut remarks)
     };
-    let about = mets.first().map(|it| it.1.about.clone());
-    // Copies of one METS agree, and the issues in a bag do not.
+    // Copies of one METS lie side by side, and the issues in a bag do not.
+    let is_one = mets.iter().all(|it| split(it.0).0 == split(mets[0].0).0);
+    let about = mets.iter().map(|it| it.1.about.clone()).find(|it| is_one && it.title.is_some());
     let about =
-        about.filter(|about| mets.iter().all(|it| it.1.about == *about)).unwrap_or_default();
+        about.or(mets.first().filter(|_| is_one).map(|it| it.1.about.clone())).unwrap_or_default();
     Proposal {
         sheets: groups.into_iter().map(|(label, it)| sheet(label, it)).collect(),
         about,
@@ -95,7 +96,9 @@ fn follow<'a>(
                 pages.push((Vec::from_iter(title.into_iter().chain([&*label])).join(", "), found));
                 missing.push(Remark::problem(
                     path,
-                    format!("has a page {number} with no scan in this folder"),
+                    format!(
+                        "has no scan here for its page {number}: add that, or take the page out"
+                    ),
                 ));
             }
         }

@@ -139,6 +139,8 @@ impl<'a> Layout<'a> {
             let key = (Kind::of(path) != Kind::Unknown).then(|| Words::of(names::stem(path)).key);
             keys.entry(split(path).0).or_default().extend(key);
         }
+        let scans = files.iter().filter(|it| Kind::of(it) <= Kind::Pdf);
+        let with_scans = HashSet::<_>::from_iter(scans.flat_map(|it| upwards(it)));
         let mut families = HashMap::<_, HashMap<_, _>>::new();
         for folder in keys.keys().flat_map(|it| upwards(it)).filter(|it| !it.is_empty()) {
             let (above, name) = split(folder);
@@ -155,9 +157,11 @@ impl<'a> Layout<'a> {
             let is_alone = family.len() == pure.len() + 1;
             for (folder, words) in family {
                 let namesakes = &namesakes[&words.key];
+                // `Bishop's transcripts` and `Small maps` are volumes, and `PR1_alto` and `PR1_media` are not.
+                let are_sizes = namesakes.contains(&Some(Hint::Small));
                 if words.is_only_a_form()
-                    || words.hint >= Some(Hint::Text)
-                    || namesakes.len() > 1 && namesakes.iter().any(Option::is_some)
+                    || words.hint == Some(Hint::Text) && !with_scans.contains(folder)
+                    || namesakes.len() > 1 && namesakes.iter().any(Option::is_some) && !are_sizes
                     || is_alone && has_their_names(folder)
                 {
                     forms.insert(*folder);

@@ -79,6 +79,17 @@ fn two_scans_whose_names_differ_only_in_a_word_for_a_form_are_two_sheets() {
 }
 
 #[test]
+fn ordinary_words_in_names_are_not_taken_for_forms() {
+    let memory = Memory::of(
+        "{Large,Small}_maps/1.tif Bishops_transcripts/1.{tif,txt} Memphis_TN/{Tom_Thumb,fair}.jpg x/{large,small}_map.tif",
+    );
+    assert_eq!(memory.run(), "");
+    let sheets = ["Large_maps", "Small_maps", "Bishops_transcripts", "Memphis_TN", "x"]
+        .map(|it| memory.rows(it).len());
+    assert_eq!(sheets, [1, 1, 1, 2, 2]);
+}
+
+#[test]
 fn a_film_shows_its_playable_form() {
     let memory = Memory::of("fair.{mov,mp4,vtt} talk.mxf");
     assert_eq!(memory.run(), "");
