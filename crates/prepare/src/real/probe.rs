@@ -23,8 +23,9 @@ const ICC_PROFILE: u64 = 34675;
 pub enum Format {
     Tiff,
     Jpeg2000,
-    /// JPEG, PNG, GIF, WebP or AVIF.
+    /// JPEG, PNG, GIF or WebP.
     Web,
+    Avif,
     Other,
 }
 
@@ -39,7 +40,7 @@ pub fn format(file: &mut File) -> io::Result<Format> {
             Format::Web
         }
         [b'R', b'I', b'F', b'F', .., b'W', b'E', b'B', b'P'] => Format::Web,
-        [_, _, _, _, b'f', b't', b'y', b'p', b'a', b'v', b'i', b'f'] => Format::Web,
+        [_, _, _, _, b'f', b't', b'y', b'p', b'a', b'v', b'i', b'f'] => Format::Avif,
         _ => Format::Other,
     })
 }
@@ -55,7 +56,7 @@ pub fn facts(place: &Path, mut file: File, hash: String, tools: &Tools) -> io::R
             io::ErrorKind::UnexpectedEof => io::Error::other("it is cut short"),
             _ => why,
         }),
-        (Kind::Picture | Kind::Scan, Format::Jpeg2000 | Format::Web) => {
+        (Kind::Picture | Kind::Scan, Format::Jpeg2000 | Format::Web | Format::Avif) => {
             let mut head = Vec::new();
             file.take(HEAD_BYTES).read_to_end(&mut head)?;
             // A profile's own signature, and the chunk in which PNG compresses one.

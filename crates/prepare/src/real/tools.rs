@@ -95,18 +95,21 @@ impl Tools {
         (mut file, facts, place): (File, &Facts, u32),
         (work, draft): (&Path, &str),
     ) -> io::Result<Vec<u8>> {
+        let format = probe::format(&mut file)?;
         // Left to choose, libvips takes a smaller picture in a TIFF for the same one, and 8.14 takes the smallest
         // level of a JPEG 2000. So those are unpacked first.
-        let loader = match probe::format(&mut file)? {
+        let loader = match format {
             Format::Tiff if facts.has_several => Some("tiffload_source"),
             Format::Jpeg2000 => Some("jp2kload_source"),
-            Format::Tiff | Format::Web => None,
+            Format::Tiff | Format::Web | Format::Avif => None,
             Format::Other => return Err(io::Error::other("it is no picture")),
         };
         let vips = || {
             let mut vips = Command::new("vips");
             // Each core has a program of its own.
             vips.current_dir(work).env("VIPS_CONCURRENCY", "1").env("VIPS_WARNING", "0");
+            // There it finds no plug-ins, which take a third of its start, and which only AVIF needs.
+            vips.envs((format != Format::Avif).then_some(("VIPSHOME", work)));
             vips
         };
         let (name, mut shrink) = (format!("{draft}.v"), vips());
