@@ -192,6 +192,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [safe-defaults.md](safe-defaults.md) | Warnings that stood in for a safe default. |
 | [updates.md](updates.md) | Nodes update themselves in turn, to releases that the root signs. |
 | [audit-rounds.md](audit-rounds.md) | An audit that resumes. |
+| [prepare.md](prepare.md) | Making volumes of scans, so that no copy outlives a redaction. |
 | [forms.md](forms.md) | Which files are one record in several forms, for hits, citations and withdrawals. |
 | [search.md](search.md) | An index that only proposes hits; ZIPs; IIIF. |
 
