@@ -31,7 +31,7 @@ Readers could not see a TIFF, and pages guessed which text belonged to which sca
 
 The seeded model found that rows which staff had deleted came back, if a scan was renamed and the next run was killed: once before the table was written, and once after. The note now keeps a file that has gone until the run ends. Seeds 800 to 2,999 then passed, once.
 
-The first rule for folders took `Bishop's transcripts` for the texts of the folder above, and `Memphis TN` for thumbnails. The sample's new volume did not fit on the disks of 200 kB that two tests use, so `dev` leaves it out there.
+The first rule for folders took `Bishop's transcripts` for the texts of the folder above, and `Memphis TN` for thumbnails. The sample's new volume did not fit on the disks of 200 kB that two tests use, so `dev` leaves it out there. It does so with chunks of under 16 KiB too: a test limits a purge to files of 4 KiB, and the temporary list of all chunks outgrew that.
 
 ## Speed
 

@@ -18,6 +18,8 @@ pub const NAME: &str = "sample";
 pub const TITLE: &str = "Eastmere Town Archive";
 /// The register takes 200 kB of each disk. Smaller disks than this are given to see them fill, so they go without it.
 const LEAST_ROOM_BYTES: u64 = 10_000_000;
+/// So do networks with smaller chunks than this, which are for experiments that count chunks.
+const LEAST_CHUNK_BYTES: usize = 16 << 10;
 /// Each with the number of its pages.
 const STREETS: [(&str, usize); 3] = [("Harbour Lane", 12), ("Mill Road", 3), ("Orchard Row", 2)];
 const GIVEN: [&str; 7] = ["Ada", "Boris", "Clara", "Dmitri", "Edith", "Felix", "Greta"];
@@ -55,9 +57,10 @@ stroke='#9c5b43' stroke-width='15' stroke-dasharray='20 7'/>\
 /// brought back keeps the versions that it has.
 pub async fn save(home: &NetworkDir) -> Result<()> {
     let (folder, roster) = (home.path().join("sample"), Roster::load(home)?);
-    let has_room = roster.settings.limits.capacity.is_none_or(|it| it >= LEAST_ROOM_BYTES);
-    write(&folder, has_room).context("cannot write the sample collection")?;
     let client = Client::connect(&roster.ticket.parse()?, None).await?;
+    let has_room = roster.settings.limits.capacity.is_none_or(|it| it >= LEAST_ROOM_BYTES)
+        && client.network().params().chunk_bytes() >= LEAST_CHUNK_BYTES;
+    write(&folder, has_room).context("cannot write the sample collection")?;
     let published = publish(&client, &roster.grant.parse()?, &folder).await;
     client.close().await;
     published.context("cannot save the sample collection")
