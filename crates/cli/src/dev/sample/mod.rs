@@ -1,5 +1,7 @@
 //! A small made-up collection, so that a new network has something to read and to repair.
 
+mod register;
+
 use std::fs;
 use std::path::Path;
 
@@ -14,6 +16,10 @@ use crate::console::note;
 pub const NAME: &str = "sample";
 /// What the gateways call it.
 pub const TITLE: &str = "Eastmere Town Archive";
+/// The register takes 200 kB of each disk. Smaller disks than this are given to see them fill, so they go without it.
+const LEAST_ROOM_BYTES: u64 = 10_000_000;
+/// So do networks with smaller chunks than this, which are for experiments that count chunks.
+const LEAST_CHUNK_BYTES: usize = 16 << 10;
 /// Each with the number of its pages.
 const STREETS: [(&str, usize); 3] = [("Harbour Lane", 12), ("Mill Road", 3), ("Orchard Row", 2)];
 const GIVEN: [&str; 7] = ["Ada", "Boris", "Clara", "Dmitri", "Edith", "Felix", "Greta"];
@@ -51,8 +57,10 @@ stroke='#9c5b43' stroke-width='15' stroke-dasharray='20 7'/>\
 /// brought back keeps the versions that it has.
 pub async fn save(home: &NetworkDir) -> Result<()> {
     let (folder, roster) = (home.path().join("sample"), Roster::load(home)?);
-    write(&folder).context("cannot write the sample collection")?;
     let client = Client::connect(&roster.ticket.parse()?, None).await?;
+    let has_room = roster.settings.limits.capacity.is_none_or(|it| it >= LEAST_ROOM_BYTES)
+        && client.network().params().chunk_bytes() >= LEAST_CHUNK_BYTES;
+    write(&folder, has_room).context("cannot write the sample collection")?;
     let published = publish(&client, &roster.grant.parse()?, &folder).await;
     client.close().await;
     published.context("cannot save the sample collection")
@@ -68,7 +76,7 @@ async fn publish(client: &Client, grant: &Grant, folder: &Path) -> Result<()> {
     }
 }
 
-fn write(folder: &Path) -> std::io::Result<()> {
+fn write(folder: &Path, has_room: bool) -> std::io::Result<()> {
     let mut files = vec![
         ("About.txt".to_owned(), ABOUT.to_owned()),
         ("Guide to the census.pdf".to_owned(), pdf("The census of 1911")),
@@ -81,11 +89,14 @@ fn write(folder: &Path) -> std::io::Result<()> {
             files.push((format!("Census of 1911/{street}/page {number}.svg"), page));
         }
     }
-    files.into_iter().try_for_each(|(path, content)| {
-        let path = folder.join(path);
-        fs::create_dir_all(path.parent().unwrap_or(folder))?;
-        fs::write(path, content)
-    })
+    let files = files.into_iter().map(|(path, text)| (path, text.into_bytes()));
+    files.chain(register::files().into_iter().filter(|_| has_room)).try_for_each(
+        |(path, content)| {
+            let path = folder.join(path);
+            fs::create_dir_all(path.parent().unwrap_or(folder))?;
+            fs::write(path, content)
+        },
+    )
 }
 
 fn page(street: &str, number: usize, first_person: usize) -> String {
@@ -109,13 +120,18 @@ fn page(street: &str, number: usize, first_person: usize) -> String {
     ))
 }
 
-/// A drawing on old paper.
-fn sheet(drawing: &str) -> String {
+fn sheet(shapes: &str) -> String {
+    drawing(shapes, 1520)
+}
+
+/// On old paper, and so many pixels wide.
+fn drawing(shapes: &str, width: u32) -> String {
+    let height = width * 560 / 760;
     format!(
-        "<svg xmlns='http://www.w3.org/2000/svg' width='1520' height='1120' viewBox='0 0 760 560' \
+        "<svg xmlns='http://www.w3.org/2000/svg' width='{width}' height='{height}' viewBox='0 0 760 560' \
          font-family='serif' font-size='18' fill='#3d2f1c'><radialGradient id='p' r='.75'>\
          <stop offset='.6' stop-color='#f3e9d2'/><stop offset='1' stop-color='#dfcca0'/></radialGradient>\
-         <rect width='760' height='560' fill='url(#p)'/>{drawing}</svg>\n"
+         <rect width='760' height='560' fill='url(#p)'/>{shapes}</svg>\n"
     )
 }
 
