@@ -17,6 +17,27 @@ const RESERVE: usize = 1024;
 /// A prefix is compared in 2^4 parts, so that one chunk in 30,000 is found in three steps.
 const PART_BITS: u8 = 4;
 
+/// A walk of so many chunks takes a few milliseconds. Work that covers more is done in parts, or more
+/// seldom, so that reads and probes do not wait for it.
+pub const SHORT_WALK: u64 = 1 << 16;
+
+/// Some chunks, each with what was known of it before it changed.
+pub type Changes = BTreeMap<Address, Option<Known>>;
+
+/// The changes since they were last taken. None once they are so many that a walk costs little more.
+#[derive(Clone, Debug, Default)]
+struct ChangeLog(Option<Changes>);
+
+impl ChangeLog {
+    /// `chunk` is about to change in a catalog of `count`.
+    fn note(&mut self, count: usize, chunk: Address, before: Option<&Known>) {
+        self.0.take_if(|changes| changes.len() > RESERVE + count / 16);
+        if let Some(changes) = &mut self.0 {
+            changes.entry(chunk).or_insert_with(|| before.cloned());
+        }
+    }
+}
+
 /// What is known of one chunk.
 #[derive(Clone, Debug, Default)]
 pub struct Known {
@@ -49,6 +70,7 @@ pub struct Catalog {
     lost: BTreeMap<Address, u32>,
     bytes: u64,
     revision: u64,
+    changes: ChangeLog,
 }
 
 impl Catalog {
@@ -87,9 +109,25 @@ impl Catalog {
         self.revision
     }
 
+    /// The chunks for which any of that has changed since the last call. None if there were too many.
+    pub fn take_changes(&mut self) -> Option<Changes> {
+        self.changes.0.replace(Changes::new())
+    }
+
+    /// It comes before each change to one chunk.
+    fn touch(&mut self, address: Address) {
+        self.revision += 1;
+        self.changes.note(self.chunks.len(), address, self.chunks.get(&address));
+    }
+
     /// The number of chunks held, and the bytes that they take up on disk.
     pub fn usage(&self) -> (u64, u64) {
         ((self.chunks.len() - self.missing.len()) as u64, self.bytes)
+    }
+
+    /// All that is known, in order.
+    pub fn all(&self) -> impl Iterator<Item = (&Address, &Known)> {
+        self.chunks.iter()
     }
 
     /// All that is known under `prefix` beyond `after`, in order.
@@ -127,7 +165,7 @@ impl Catalog {
 
     /// The chunk is durably on disk.
     pub fn hold(&mut self, address: Address, len: u32) {
-        self.revision += 1;
+        self.touch(address);
         let known = self.chunks.entry(address).or_default();
         self.bytes =
             self.bytes + footprint(len) - if known.held { footprint(known.len) } else { 0 };
@@ -144,7 +182,7 @@ impl Catalog {
 
     /// The copy is about to be deleted, even if it is a damaged one. Gives its length, if it was held.
     pub fn release(&mut self, address: Address) -> Option<u32> {
-        self.revision += 1;
+        self.touch(address);
         self.lost.remove(&address);
         let known = self.chunks.get_mut(&address).filter(|known| known.held)?;
         known.held = false;
@@ -163,7 +201,7 @@ impl Catalog {
 
     /// Notes that a neighbour has a chunk. False if there is no room to remember that.
     pub fn claim(&mut self, by: Flag, (address, len): (Address, u32)) -> bool {
-        self.revision += 1;
+        self.touch(address);
         if let Some(known) = self.chunks.get_mut(&address) {
             known.claims.set(by, true);
             if !known.held {
@@ -203,7 +241,7 @@ impl Catalog {
     /// The neighbours `gone` are out of view, and their flags are free for others. If it is crowded,
     /// it forgets what they have brought, as that would count against nobody. Says if it has.
     pub fn dismiss(&mut self, gone: &Flags) -> bool {
-        self.revision += 1;
+        (self.revision, self.changes) = (self.revision + 1, ChangeLog(None));
         self.chunks.values_mut().for_each(|known| known.claims = known.claims.without(gone));
         let mut theirs = Vec::new();
         for (address, by) in &mut self.missing {
@@ -220,7 +258,7 @@ impl Catalog {
     }
 
     pub fn disclaim(&mut self, by: Flag, address: &Address) {
-        self.revision += 1;
+        self.touch(*address);
         self.chunks.entry(*address).and_modify(|known| known.claims.set(by, false));
     }
 
@@ -232,8 +270,13 @@ impl Catalog {
     /// Sets anew which chunks under `prefix` the neighbour `by` claims.
     pub fn reclaim(&mut self, by: Flag, prefix: Prefix, has: impl Fn(&Address, &Known) -> bool) {
         self.revision += 1;
+        let count = self.chunks.len();
         for (address, known) in self.chunks.range_mut(prefix.range()) {
-            known.claims.set(by, has(address, known));
+            let claims = has(address, known);
+            if claims != known.claims.has(by) {
+                self.changes.note(count, *address, Some(known));
+                known.claims.set(by, claims);
+            }
         }
     }
 
@@ -266,9 +309,9 @@ impl Catalog {
         let goes = self.missing().filter(|(address, known)| unwanted(address, known));
         let goes = Vec::from_iter(goes.map(|(address, _)| *address));
         for address in &goes {
+            self.touch(*address);
             self.free_place(address);
             self.chunks.remove(address);
-            self.revision += 1;
         }
         !goes.is_empty()
     }

@@ -30,6 +30,10 @@ const LEAVER_STANDS_IN_AFTER: Duration = Duration::from_secs(40);
 /// fetch every new chunk before it had heard that the others have it.
 const FALSE_LEAVERS: usize = 3;
 
+/// The node's widest radius, and each doubted neighbour with whether it is abroad.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Doubts(Radius, Vec<(Address, Radius, Flag, bool)>);
+
 #[derive(Clone, Debug)]
 pub struct Neighbours {
     own: Address,
@@ -312,6 +316,13 @@ impl Neighbours {
             self.share.rank_near(chunk).is_some_and(|rank| rank + ahead().count() < self.copies)
                 || self.keeps_abroad(chunk, ahead())
         }
+    }
+
+    /// All that [`Self::keeps`] goes by, other than the share.
+    pub fn doubts(&self) -> Doubts {
+        let doubted = self.iter().filter(|(_, n)| self.stands_in() && n.is_doubted());
+        let doubted = doubted.map(|(at, n)| (*at, n.radius, n.flag, self.abroad.has(at)));
+        Doubts(self.radius.max(self.aim), doubted.collect())
     }
 
     /// Whether the node keeps a copy of `chunk` abroad, with these adults `ahead` that the share leaves out.

@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use super::courier::{Courier, TIMEOUTS};
 use super::peers::{Callee, MOST_ASKED, Peers};
+use crate::custody::catalog::SHORT_WALK;
 use crate::custody::neighbours::Neighbours;
 use crate::custody::storage::Storage;
 use crate::history::{Section, Tip};
@@ -34,6 +35,8 @@ const ENOUGH: usize = 3;
 /// The wait after a start or an entry, which lets the holders fetch first, and the longest wait
 /// between passes that leave chunks unconfirmed.
 const REST: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(30));
+/// After a part of a pass that has found nothing to ask about, other work gets a turn.
+const BETWEEN_WALKS: Duration = Duration::from_millis(10);
 /// The wait before a chunk that only so many have is asked about again. It starts at the time to repair,
 /// and doubles, as two that deny having it would otherwise be sent it over and over.
 const ASK_AGAIN: (Duration, Duration) = (Duration::from_secs(180), Duration::from_secs(24 * 3600));
@@ -139,9 +142,15 @@ impl Handoff {
             } else if let Some(after) = self.cursor {
                 let is_extra =
                     |chunk| !place.is_some_and(|it| it.is_adult() && it.is_keeper(chunk));
-                let due =
-                    storage.catalog.held(after).filter(|it| it.1.confirmed == 0 && is_extra(it.0));
-                self.ask(cx, (peers, courier), due.take(PAGE).map(|(chunk, _)| *chunk).collect());
+                let (mut held, mut walked) = (storage.catalog.held(after), None);
+                let due = held.by_ref().take(SHORT_WALK as usize).inspect(|it| walked = Some(it.0));
+                let due = due.filter(|it| it.1.confirmed == 0 && is_extra(it.0));
+                let due = Vec::from_iter(due.take(PAGE).map(|(chunk, _)| *chunk));
+                if due.is_empty() && held.next().is_some() {
+                    self.cursor = Some(walked.copied());
+                    return Some(cx.now + BETWEEN_WALKS);
+                }
+                self.ask(cx, (peers, courier), due);
             } else {
                 break;
             }

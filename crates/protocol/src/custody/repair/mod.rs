@@ -11,7 +11,7 @@
 //! | `examine` | whether it answers, and serves its claims | `offer` | tells others what has come |
 //! | `census` | whether much of the section is silent | `resize` | the rule for the radius |
 //! | `scrub` | whether the node's own copies are sound | `fellows` | shares among newcomers |
-//! | `search` | who else has what no neighbour can give | | |
+//! | `search` | who else has what no neighbour can give | `scales` | weighs the share for `resize` |
 //!
 //! `anti_entropy` picks whom to look at as a routine, and `suspicions` whom to look at on others' word.
 
@@ -23,6 +23,7 @@ mod fetch;
 mod offer;
 mod reconciliation;
 mod resize;
+mod scales;
 mod scrub;
 mod search;
 mod suspicions;
@@ -228,6 +229,7 @@ impl Repair {
         self.request_reconciliations(cx.now, ask_all);
         self.reconciliations.prune(cx, &self.neighbours);
         self.fetcher.prune(cx, &storage.catalog, &self.neighbours);
+        self.resizer.look_again();
         self.plan(cx, storage);
     }
 
@@ -508,7 +510,11 @@ impl Repair {
             cx.notices.lacks_purges().then(|| self.way_for_purges.unwrap_or(now + WAY_FOR_PURGES));
         let held_until = self.way_for_purges.filter(|until| now < *until);
         if held_until.is_none() {
-            self.reconciliations.start_due(cx, &self.neighbours, &mut self.nonces);
+            self.reconciliations.start_due(
+                cx,
+                (&storage.catalog, &self.neighbours),
+                &mut self.nonces,
+            );
         }
         self.examiner.send_due(cx, &storage.catalog, &mut self.neighbours, &mut self.nonces);
         self.offers.send_due(cx, &storage.catalog, &self.neighbours);

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::crypto::Nonces;
-use crate::custody::catalog::{Catalog, Known, parts};
+use crate::custody::catalog::{Catalog, Known, SHORT_WALK, parts};
 use crate::custody::flags::Flag;
 use crate::custody::neighbours::Neighbours;
 use crate::custody::verdict::MISSES;
@@ -150,14 +150,21 @@ impl Reconciliations {
         });
     }
 
-    pub fn start_due(&mut self, cx: &mut Context, neighbours: &Neighbours, nonces: &mut Nonces) {
+    pub fn start_due(
+        &mut self,
+        cx: &mut Context,
+        (catalog, neighbours): (&Catalog, &Neighbours),
+        nonces: &mut Nonces,
+    ) {
         for (address, reconciliation) in &mut self.0 {
             if let Reconciliation::Due { at, failures, yields } = *reconciliation
                 && at <= cx.now
             {
                 let share = neighbours.share().clone();
+                // A newcomer's first answer must cover all, as it decides whose list comes first.
+                let chunks = if neighbours.is_adult() { catalog.usage().0 } else { 0 };
                 let mut pass = Box::new(Pass {
-                    steps: vec![Query::Compare(share.prefix())],
+                    steps: stages(share.prefix(), chunks).into_iter().map(Query::Compare).collect(),
                     share,
                     salt: nonces.draw(),
                     taken: 0,
@@ -229,6 +236,14 @@ impl Reconciliations {
         let is_current = pass.hearing == neighbours.hearings;
         neighbours.note(&from, |neighbour| neighbour.heard |= is_current);
         ReplyEffect::Ended { news: pass.news }
+    }
+}
+
+/// Divides a `prefix` with so many `chunks`, so that one comparison holds up neither node for long.
+fn stages(prefix: Prefix, chunks: u64) -> Vec<Prefix> {
+    match prefix.children().filter(|_| chunks > SHORT_WALK) {
+        Some(halves) => halves.into_iter().flat_map(|half| stages(half, chunks / 2)).collect(),
+        None => vec![prefix],
     }
 }
 
@@ -348,5 +363,17 @@ impl Pass {
         }
         catalog.reclaim(flag, part, is_expected);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_share_is_compared_in_stages_that_cover_all_of_it() {
+        let prefix = Prefix::of(&Address([0xa5; 32]), 3);
+        assert_eq!(stages(prefix, SHORT_WALK), [prefix]);
+        assert_eq!(stages(prefix, 1_000_000), parts(prefix));
     }
 }

@@ -18,9 +18,10 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use super::scales::{Scales, Weight};
 use crate::chunk::footprint;
-use crate::custody::catalog::{Catalog, Known};
-use crate::custody::neighbours::Neighbours;
+use crate::custody::catalog::{Catalog, Known, SHORT_WALK};
+use crate::custody::neighbours::{Doubts, Neighbours};
 use crate::custody::room::{Load, Watermark};
 use crate::custody::storage::Storage;
 use crate::io::Context;
@@ -37,6 +38,11 @@ const RELIEVE_EVERY: Duration = Duration::from_secs(10);
 const RELIEVE_BY: usize = 16;
 /// The most by which a radius is widened at once. A few copies say little of how many lie beyond.
 const WIDEN_BY: u64 = 16;
+/// To trim takes a walk of the catalog. With many chunks, the result stands until the next refresh, or until
+/// one part in so many of the disk has changed. The watermarks are at least five times as far apart.
+const TRIM_STANDS_FOR: u64 = 256;
+/// Up to so many chunks, a build with assertions checks each running total against a walk.
+const CHECKED_UP_TO: u64 = 2000;
 
 /// A newcomer's search for its radius, or an adult's for a larger one.
 #[derive(Clone, Copy, Debug, Default)]
@@ -47,6 +53,16 @@ struct Trial {
     widened_to: Option<Radius>,
     /// The one to take next, if the node can get no more copies than it has.
     wider: Option<Radius>,
+}
+
+/// A trim that still stands.
+#[derive(Clone, Copy, Debug)]
+struct Trimmed {
+    /// The radius that it began with, the capacity, and whether the node lacked proofs.
+    case: (Radius, Option<u64>, bool),
+    aim: Radius,
+    /// How many more bytes of chunks may change.
+    slack: u64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -60,8 +76,10 @@ pub struct Resizer {
     /// Whether it aims at a larger one in a section that [`is_bare`].
     pub is_relieving: bool,
     trial: Option<Trial>,
-    /// The last measurement, and all that it depended on. A share names its owner's radius.
-    measured: Option<((u64, usize, Share, Share), Load)>,
+    scales: Scales,
+    /// All that their totals depend on. A share names its owner's radius.
+    measured: Option<(u64, (usize, Share, Share), Doubts)>,
+    trimmed: Option<Trimmed>,
 }
 
 impl Resizer {
@@ -69,7 +87,7 @@ impl Resizer {
     pub fn update(&mut self, cx: &Context, storage: &mut Storage, neighbours: &mut Neighbours) {
         let (section, params) = (cx.section, cx.network.params());
         let (signed, planned) = (neighbours.radius(), section.planned_copies(params));
-        let mut load = self.measure(cx, &storage.catalog, neighbours, planned);
+        let mut load = self.measure(cx, &mut storage.catalog, neighbours, planned);
         let mut aim = neighbours.aim().max(signed);
         let from = neighbours.is_adult().then_some(signed);
         let trial = self.trial.filter(|trial| trial.from == from);
@@ -93,7 +111,11 @@ impl Resizer {
         let grows_below = || {
             if section.is_tight(params) { Watermark::TightGrowBelow } else { Watermark::GrowBelow }
         };
-        if is_pressed || aim > signed || storage.lacks_proofs {
+        let case = (aim, storage.room().capacity, storage.lacks_proofs);
+        let must_trim = is_pressed || aim > signed || storage.lacks_proofs;
+        if let Some(trimmed) = self.trimmed.filter(|it| must_trim && it.case == case) {
+            aim = trimmed.aim;
+        } else if must_trim {
             let mut trimmed = trim(cx, (storage, counts), neighbours, aim);
             self.is_relieving = neighbours.is_adult() && trimmed > signed && is_bare(cx);
             if self.is_relieving {
@@ -108,6 +130,9 @@ impl Resizer {
             };
             self.is_forced = aim < trimmed;
             aim = if has_room { aim.max(signed) } else { aim };
+            let slack = storage.room().at(Watermark::All) / TRIM_STANDS_FOR;
+            self.trimmed =
+                (storage.catalog.usage().0 > SHORT_WALK).then_some(Trimmed { case, aim, slack });
         } else if neighbours.is_adult()
             && signed < Radius::UNLIMITED
             && self.grow_at <= cx.now
@@ -146,38 +171,52 @@ impl Resizer {
     pub fn handle_share(&mut self, neighbours: &mut Neighbours) {
         let Some(trial) = &mut self.trial else { return };
         if let Some(wider) = trial.wider.take() {
-            trial.widened_to = Some(wider);
+            (trial.widened_to, self.trimmed) = (Some(wider), None);
             neighbours.set_aim(wider);
         } else if trial.from >= Some(neighbours.aim()) {
             self.trial = None;
         }
     }
 
-    /// It walks the whole catalog, and an idle node asks twice at every anti-entropy round.
+    /// The section or a neighbour may have changed, so the last trim no longer stands.
+    pub fn look_again(&mut self) {
+        self.trimmed = None;
+    }
+
+    /// It walks the whole catalog only if the rule for what counts has changed.
     fn measure(
         &mut self,
         cx: &Context,
-        catalog: &Catalog,
+        catalog: &mut Catalog,
         neighbours: &Neighbours,
         planned: usize,
     ) -> Load {
         let (assigned_share, share) = (neighbours.assigned_share(), neighbours.share());
-        let inputs = (catalog.revision(), planned, assigned_share.clone(), share.clone());
-        if let Some((_, load)) = self.measured.as_ref().filter(|(last, _)| *last == inputs) {
-            return *load;
+        let shares = (planned, assigned_share.clone(), share.clone());
+        let last = self.measured.as_ref().filter(|(_, last, _)| *last == shares);
+        if last.is_some_and(|(revision, ..)| *revision == catalog.revision()) {
+            return self.scales.load();
         }
-        let (mut load, keeps) = (Load::default(), neighbours.keeps());
-        for (chunk, known) in catalog.under(share.prefix(), None).filter(|it| is_real(it.1)) {
+        let (keeps, doubts, prefix) = (neighbours.keeps(), neighbours.doubts(), share.prefix());
+        let weigh = |chunk: &Address, known: &Known| {
+            if !prefix.covers(chunk) || !is_real(known) {
+                return Weight::default();
+            }
             let is_covered = neighbours.radius().covers(&cx.address, chunk);
             let count = if is_covered { planned } else { HOLDERS };
             let is_needed = assigned_share.rank(chunk).is_some_and(|rank| rank < count);
-            let is_wanted = known.held && (is_needed || keeps(chunk, known));
-            load.needed += u64::from(is_needed) * footprint(known.len);
-            let wanted = u64::from(is_wanted) * footprint(known.len);
-            (load.wanted, load.largest) = (load.wanted + wanted, load.largest.max(wanted));
-        }
-        self.measured = Some((inputs, load));
-        load
+            Weight { is_needed, is_wanted: known.held && (is_needed || keeps(chunk, known)) }
+        };
+        let is_same = last.is_some_and(|(.., last)| *last == doubts);
+        let changed = self.scales.update(catalog, (weigh, is_same));
+        debug_assert!(
+            catalog.usage().0 > CHECKED_UP_TO || self.scales == Scales::walk(catalog, weigh)
+        );
+        self.measured = Some((catalog.revision(), shares, doubts));
+        self.trimmed = self
+            .trimmed
+            .and_then(|it| Some(Trimmed { slack: it.slack.checked_sub(changed?)?, ..it }));
+        self.scales.load()
     }
 }
 
@@ -300,7 +339,8 @@ fn trim(
     if bytes <= room.at(Watermark::ShrinkAbove) {
         return radius;
     }
-    chunks.sort_unstable_by_key(|(chunk, _)| own.distance(chunk));
+    // A radius goes by the leading bits alone.
+    chunks.sort_by_cached_key(|(chunk, _)| own.leading() ^ chunk.leading());
     // An adult that is full and cannot shrink covers more than it can store, so it does not count
     // as cover. If it did, each of our shrinkings would pass it more chunks, and publishers would
     // get the room that is kept for repair.
