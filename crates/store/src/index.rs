@@ -39,11 +39,13 @@ pub struct Index {
     log: Mutex<Log>,
 }
 
-/// What it takes to find a record, in four bytes for each. It is empty until [`Index::compare`].
+/// What it takes to find a record, in about ten bytes for each. It is empty until [`Index::compare`].
 #[derive(Debug, Default)]
 struct Log {
-    /// The [`tag`] of each record. To look through a million takes less time than one sync.
-    tags: Vec<u32>,
+    /// The [`tag`] of each record, with the record's number.
+    tags: BTreeSet<(u32, u32)>,
+    /// No record that they name has this number or a higher one.
+    end: u32,
     /// The tags of those that list a chunk without its stamp.
     stampless: BTreeSet<u32>,
     /// About how many records a rewrite would drop.
@@ -69,7 +71,8 @@ impl Index {
     /// Adds a chunk. That needs no sync, as the next start would find its file.
     pub fn add(&self, address: Address, len: u32, stamp: Stamp) {
         let mut log = self.lock();
-        log.spent += u64::from(log.tags.contains(&tag(&address)));
+        let is_listed = log.candidates(&address).next().is_some();
+        log.spent += u64::from(is_listed);
         self.or_warn(self.append(&mut log, [Record::new(address, len, stamp)]));
     }
 
@@ -113,12 +116,12 @@ impl Index {
 
     /// The record that lists a chunk, and its number.
     fn find(&self, log: &Log, address: Address) -> io::Result<Option<(u64, Record)>> {
-        let (wanted, mut bytes) = (tag(&address), [0; RECORD]);
-        for (at, _) in log.tags.iter().enumerate().rev().filter(|(_, tag)| **tag == wanted) {
-            File::open(&self.path)?.read_exact_at(&mut bytes, at as u64 * RECORD as u64)?;
+        let mut bytes = [0; RECORD];
+        for at in log.candidates(&address) {
+            File::open(&self.path)?.read_exact_at(&mut bytes, at * RECORD as u64)?;
             // Another chunk may have the same tag, or the file may have been made anew.
             if let Some(record) = Record::parse(&bytes).filter(|it| it.address == address) {
-                return Ok((record.len != DELETED).then_some((at as u64, record)));
+                return Ok((record.len != DELETED).then_some((at, record)));
             }
         }
         Ok(None)
@@ -178,10 +181,13 @@ impl Index {
     fn read(&self) -> io::Result<(Log, Vec<Listed>)> {
         let (mut log, mut listed) = (Log::default(), Vec::new());
         self.scan(|at, record| {
-            log.note(at, &record);
+            log.note_stamp(&record);
             listed.push((record.address, at as u32, record.len));
             Ok(())
         })?;
+        // Built in one go, the set has no gaps in its nodes.
+        log.tags = listed.iter().map(|(address, at, _)| (tag(address), *at)).collect();
+        log.end = listed.last().map_or(0, |(_, at, _)| at + 1);
         listed.sort_unstable_by(|one, other| one.0.cmp(&other.0).then(other.1.cmp(&one.1)));
         listed.dedup_by_key(|it| it.0);
         listed.retain(|it| it.2 != DELETED);
@@ -216,7 +222,7 @@ impl Index {
                 if listed.binary_search(&(record.address, at as u32, record.len)).is_err() {
                     return Ok(());
                 }
-                new.note(new.tags.len() as u64, &record);
+                new.note(new.end.into(), &record);
                 writer.write_all(&record.bytes())
             })?;
             writer.flush()
@@ -234,9 +240,24 @@ impl Index {
 }
 
 impl Log {
+    /// The numbers of the records that may be about `address`, the latest first.
+    fn candidates(&self, address: &Address) -> impl Iterator<Item = u64> {
+        let same = self.tags.range((tag(address), 0)..=(tag(address), u32::MAX));
+        same.rev().map(|(_, at)| u64::from(*at))
+    }
+
     fn note(&mut self, at: u64, record: &Record) {
-        self.tags.resize(at as usize, 0);
-        self.tags.push(tag(&record.address));
+        let at = at as u32;
+        // Another program has cut the file short, or deleted it.
+        if at < self.end {
+            self.tags.retain(|(_, earlier)| *earlier < at);
+        }
+        self.tags.insert((tag(&record.address), at));
+        self.end = at + 1;
+        self.note_stamp(record);
+    }
+
+    fn note_stamp(&mut self, record: &Record) {
         if record.len != DELETED && record.stamp == NO_STAMP {
             self.stampless.insert(tag(&record.address));
         }
@@ -315,6 +336,31 @@ mod tests {
         index.remove(chunks[1]);
         let listed = chunks.map(|address| index.stamp(address).unwrap());
         assert_eq!(listed, [Some(stamp(chunks[0])), None, Some(stamp(chunks[2]))]);
+    }
+
+    #[test]
+    fn the_index_finds_what_a_map_would_through_restarts_rewrites_and_the_loss_of_its_file() {
+        let chunks = Vec::from_iter((0..40).map(|n| Address([n / 2; 32]).flip(n % 2)));
+        let stamps = Vec::from_iter(chunks.iter().copied().map(stamp));
+        for seed in 0..4u32 {
+            let dir = tempfile::tempdir().unwrap();
+            let (index, mut model) = (index(&dir), [None; 40]);
+            for step in 0..1500u32 {
+                let [dice, at, other, ..] = Hash::of("step", &(seed, step)).0.map(usize::from);
+                let (at, other) = (at % 40, other % 40);
+                match dice {
+                    0 if seed == 0 && fs::remove_file(&index.path).is_ok() => model = [None; 40],
+                    1..4 => _ = index.compare([].into_iter()),
+                    _ => {}
+                }
+                model[at] = (dice < 250).then_some(stamps[at]);
+                match model[at] {
+                    Some(stamp) => index.add(chunks[at], 1, stamp),
+                    None => assert!(index.remove(chunks[at])),
+                }
+                assert_eq!(index.stamp(chunks[other]).unwrap(), model[other], "{seed}, {step}");
+            }
+        }
     }
 
     #[test]
