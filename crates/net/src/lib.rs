@@ -44,6 +44,7 @@
 //! `stream` move the frame as `pacer` allows. At the other end `tasks/inbound` claims room for it
 //! and queues it for the [`Transport`], and the reply comes back on the same stream.
 
+mod bulk;
 mod config;
 mod contacts;
 mod erasure;
@@ -72,6 +73,7 @@ mod tls;
 mod transport;
 mod turns;
 
+pub use bulk::pause_for_batch;
 pub use config::{Config, PartyRole, Scanning, listen_near};
 pub use meter::{Books, Meter};
 pub use pass::{Publishing, Reading};

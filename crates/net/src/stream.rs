@@ -8,6 +8,7 @@ use iroh::endpoint::{Connection, RecvStream, SendStream, UnorderedRecvStream, Va
 use sectionstore_protocol::wire::{Priority, Reply};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::bulk::BULK;
 use crate::fault::{ABANDONED, Fault};
 use crate::frame::{Frame, FrameHeader, SMALL_BYTES};
 use crate::pacer::{Pacer, Transfer};
@@ -178,6 +179,7 @@ impl<'a> ReplyReceiver<'a> {
         max_bytes: usize,
         pacer: &Pacer,
         by: Initiator,
+        is_far: impl FnOnce() -> bool,
     ) -> Result<Reply, Fault> {
         let mut decoder = Decoder::new(max_bytes);
         let header = loop {
@@ -187,6 +189,7 @@ impl<'a> ReplyReceiver<'a> {
                 None => self.read(&mut decoder, FrameHeader::BYTES).await?,
             }
         };
+        let _bulk = BULK.begin(header.len(), is_far);
         let (mut transfer, mut granted) = (pacer.transfer(by, priority, header.len()), 0);
         while granted < header.len() {
             granted += transfer.piece(header.len() - granted).await;

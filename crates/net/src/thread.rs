@@ -56,8 +56,12 @@ impl Batching {
 
 /// The pause for so many `calls`, in which they fill at most half of a socket's buffer.
 fn pause_for(calls: usize, buffer_bytes: usize) -> Duration {
-    let filling = Duration::from_secs_f64(buffer_bytes as f64 / 2.0 / REPLY_RATE / calls as f64);
-    LONGEST_PAUSE.min(PAUSE_EACH * calls as u32).min(filling)
+    LONGEST_PAUSE.min(PAUSE_EACH * calls as u32).min(filling_time(calls, buffer_bytes))
+}
+
+/// The time in which so many `streams` fill half of a socket's buffer.
+pub fn filling_time(streams: usize, buffer_bytes: usize) -> Duration {
+    Duration::from_secs_f64(buffer_bytes as f64 / 2.0 / REPLY_RATE / streams as f64)
 }
 
 /// A runtime with one thread, which ends when this is dropped.

@@ -1,7 +1,7 @@
 //! Takes a connection's requests and notes to the machine, and the machine's replies back.
 
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use iroh::endpoint::RecvStream;
@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 use tracing::debug;
 
 use super::gossip;
+use crate::bulk::BULK;
 use crate::fault::{BUSY, CROWDED, Fault};
 use crate::frame::{self, Frame, FrameHeader, SMALL_BYTES};
 use crate::meter::TrustedUpload;
@@ -111,6 +112,7 @@ impl Caller {
             if header.priority != Priority::Agreement {
                 return Err(Fault::Malformed);
             }
+            BULK.make_haste(Instant::now());
             let (note, room) =
                 self.receive(&mut from, header, Purpose::Voting, frame::assemble).await?;
             self.deliver(room, |room| (Delivery::Note(self.session.key, note, room), ())).await
@@ -195,6 +197,9 @@ impl Caller {
     ) -> Result<(Frame, Option<Claim>), Fault> {
         let (priority, upload) = (call.request.priority(), upload_bytes(&call.request));
         let reader = self.reader(&call.request);
+        if reader.is_some() {
+            BULK.make_haste(Instant::now());
+        }
         if let Some(offset) = piece {
             // This comes first, so that asking again costs the disk nothing.
             let header =
@@ -343,6 +348,7 @@ impl Caller {
             // If others hold all the wide windows, a publisher gets by with a narrow one.
             peers.widen(&self.conn).or_else(|fault| is_publishers.then_some(()).ok_or(fault))?;
         }
+        let _bulk = BULK.begin(header.len(), || self.conn.least_rtt() >= NEAR);
         let (message, payload) = from.parts(header, transfer).await?;
         Ok((assemble(self.conn.protocol, &message, payload)?, room))
     }

@@ -24,6 +24,7 @@ use crate::peers::group::Delivery;
 use crate::peers::session::Session;
 use crate::progress::CallWatch;
 use crate::quic::endpoint::NODE_STREAM_WINDOW;
+use crate::quic::estimator::NEAR;
 use crate::rations::Purpose;
 use crate::shared::Shared;
 use crate::stream::{ReplyReceiver, Sender};
@@ -162,7 +163,9 @@ async fn ask(
         conn.tail.expect();
     }
     let _batching = is_far_reader.then(|| shared.batching.begin());
-    let reply = from.reply(conn.protocol, priority, shared.max_message_bytes, &shared.download, us);
+    let is_far = || shared.config.role == PartyRole::Node && conn.least_rtt() >= NEAR;
+    let reply =
+        from.reply(conn.protocol, priority, shared.max_message_bytes, &shared.download, us, is_far);
     let followed = OptionFuture::from(watch.map(|watch| watch.follow(conn.least_rtt())));
     let reply = tokio::select! {
         biased;
