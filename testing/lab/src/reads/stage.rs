@@ -86,8 +86,12 @@ impl Stage {
             let network = Network::attach(&build.binary, dir.into());
             let count = if let Paths::Loopback(count) = paths { count } else { options.nodes };
             let line = format!("--detach --gateways 0 --nodes {count} {}", build.dev);
-            homes::go_last(|| network.run_dev(&line))?;
-            cores::session_goes_last(network.nodes()?[0].process())?;
+            if paths == Paths::Homes {
+                homes::go_last(|| network.run_dev(&line))?;
+                cores::session_goes_last(network.nodes()?[0].process())?;
+            } else {
+                network.run_dev(&line)?;
+            }
             Nodes::Dev(network, None)
         };
         say("the nodes are adults");

@@ -2,6 +2,7 @@
 
 mod beside;
 mod bulk;
+mod full;
 
 use std::path::Path;
 use std::str::FromStr;
@@ -48,6 +49,8 @@ enum Kind {
     Bulk(bulk::Bulk),
     /// Reads in calm, and beside writes at a set pace
     Beside(beside::Beside),
+    /// Small writes to nodes that have very many chunks
+    Full(full::Full),
 }
 
 impl FromStr for Row {
@@ -76,13 +79,14 @@ impl Playable for Row {
     }
 
     fn is_last(&self) -> bool {
-        false
+        matches!(self.kind, Kind::Full(_))
     }
 
     fn play_on(&self, stage: &Stage, tally: &mut Tally) -> Result<()> {
         match &self.kind {
             Kind::Bulk(row) => row.play(stage, tally),
             Kind::Beside(row) => row.play(stage, tally),
+            Kind::Full(row) => row.play(stage, tally),
         }
     }
 
