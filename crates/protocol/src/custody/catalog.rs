@@ -117,7 +117,9 @@ impl Catalog {
     /// It comes before each change to one chunk.
     fn touch(&mut self, address: Address) {
         self.revision += 1;
-        self.changes.note(self.chunks.len(), address, self.chunks.get(&address));
+        if self.changes.0.is_some() {
+            self.changes.note(self.chunks.len(), address, self.chunks.get(&address));
+        }
     }
 
     /// The number of chunks held, and the bytes that they take up on disk.
@@ -257,26 +259,20 @@ impl Catalog {
         self.dismiss(&Flags::union([&claimants, &self.brought.keys().copied().collect()]));
     }
 
-    pub fn disclaim(&mut self, by: Flag, address: &Address) {
+    /// Sets whether the neighbour `by` claims a chunk, if that is known.
+    pub fn set_claim(&mut self, by: Flag, address: &Address, has: bool) {
         self.touch(*address);
-        self.chunks.entry(*address).and_modify(|known| known.claims.set(by, false));
+        self.chunks.entry(*address).and_modify(|known| known.claims.set(by, has));
     }
 
     /// The neighbour `by` claims nothing under `prefix`.
     pub fn disclaim_all(&mut self, by: Flag, prefix: Prefix) {
-        self.reclaim(by, prefix, |_, _| false);
-    }
-
-    /// Sets anew which chunks under `prefix` the neighbour `by` claims.
-    pub fn reclaim(&mut self, by: Flag, prefix: Prefix, has: impl Fn(&Address, &Known) -> bool) {
         self.revision += 1;
         let count = self.chunks.len();
-        for (address, known) in self.chunks.range_mut(prefix.range()) {
-            let claims = has(address, known);
-            if claims != known.claims.has(by) {
-                self.changes.note(count, *address, Some(known));
-                known.claims.set(by, claims);
-            }
+        for (address, known) in self.chunks.range_mut(prefix.range()).filter(|c| c.1.claims.has(by))
+        {
+            self.changes.note(count, *address, Some(known));
+            known.claims.set(by, false);
         }
     }
 
@@ -343,7 +339,7 @@ impl Catalog {
         &self,
         salt: &Hash,
         prefix: Prefix,
-        included: impl Fn(&Address, &Known) -> bool,
+        mut included: impl FnMut(&Address, &Known) -> bool,
     ) -> Option<Digest> {
         let chunks = self.under(prefix, None).filter(|(address, known)| included(address, known));
         Digest::of(salt, chunks.map(|(address, _)| *address))

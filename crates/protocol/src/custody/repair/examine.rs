@@ -210,7 +210,7 @@ impl Exam {
             }
         }
         if denies {
-            catalog.disclaim(n.flag, &chunk);
+            catalog.set_claim(n.flag, &chunk, false);
         }
         denies
     }

@@ -525,7 +525,7 @@ impl Fetcher {
             Ok(wire::Response::Custody(Response::Missing)) => {
                 record.denials = (record.denials + 1).min(2 * DENIALS);
                 if let Some(flag) = neighbours.flag(&source) {
-                    storage.catalog.disclaim(flag, &address);
+                    storage.catalog.set_claim(flag, &address, false);
                 }
                 return Err(address);
             }

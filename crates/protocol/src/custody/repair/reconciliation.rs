@@ -354,14 +354,17 @@ impl Pass {
         if theirs == before {
             return Ok(());
         }
-        let is_expected = |a: &Address, _: &Known| {
-            theirs.is_some() && assigned_share.covers(a) && self.share.covers(a)
-        };
-        let expected = catalog.digest(&self.salt, part, is_expected);
+        // While chunks are being written, the guesses differ only in the few that are new.
+        let mut news = Vec::new();
+        let expected = catalog.digest(&self.salt, part, |a, known| {
+            let is_expected = theirs.is_some() && assigned_share.covers(a) && self.share.covers(a);
+            news.extend((is_expected != known.claims.has(flag)).then_some((*a, is_expected)));
+            is_expected
+        });
         if theirs != expected {
             return Err(Digest::count(before).max(Digest::count(expected)));
         }
-        catalog.reclaim(flag, part, is_expected);
+        news.iter().for_each(|(chunk, has)| catalog.set_claim(flag, chunk, *has));
         Ok(())
     }
 }

@@ -94,12 +94,11 @@ mod tests {
         match rng.u32(..200) {
             0 => _ = catalog.dismiss(&Flags::from_iter([by])),
             1..4 => catalog.disclaim_all(by, prefix),
-            4..8 => catalog.reclaim(by, prefix, |chunk, _| chunk.0[9] % 3 > 0),
-            8..12 => _ = catalog.forget(|chunk, _| prefix.covers(chunk)),
+            4..12 => _ = catalog.forget(|chunk, _| prefix.covers(chunk)),
             12..20 => _ = catalog.lose(chunk),
             20..40 => _ = catalog.release(chunk),
             40..45 => catalog.miss(chunk, len),
-            45..60 => catalog.disclaim(by, &chunk),
+            45..60 => catalog.set_claim(by, &chunk, rng.bool()),
             60..100 => catalog.hold(chunk, len),
             _ => _ = catalog.claim(by, (chunk, len)),
         }
@@ -147,10 +146,10 @@ mod tests {
             weighed.set(weighed.get() + 1);
             Weight::default()
         };
-        catalog.reclaim(Flag(0), Prefix::ROOT, |_, _| true);
         scales.update(&mut catalog, (weigh, true));
         catalog.hold(chunk(10_000), 1);
-        catalog.reclaim(Flag(0), Prefix::ROOT, |_, _| true);
+        catalog.set_claim(Flag(0), &chunk(10_000), true);
+        catalog.disclaim_all(Flag(1), Prefix::ROOT);
         scales.update(&mut catalog, (weigh, true));
         assert_eq!(weighed.get(), 10_001);
     }
