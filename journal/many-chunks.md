@@ -1,7 +1,7 @@
 # A node with many chunks
 
 Vouchers stay in the journal, the index keeps four bytes for each record, and the catalog has smaller entries. That more than halves a node's memory, and halves its start.
-No stored format has changed.
+No stored format has changed. The index has since [become a tree](full-nodes.md).
 
 ## The problem
 
