@@ -63,4 +63,7 @@ Longer pieces would make readers wait, so we left them. The rest of the profile 
 
 **What others pay.** A packet counts as bulk only beyond the first 32 KiB of a stream, so votes, probes and requests are acknowledged as before. Near paths have neither change. But a node has one thread and one socket.
 A read, vote or probe that arrives during a pause waits for its end, up to 8 ms. A read or a vote then stops the pauses for 300 ms. No node can do better and still sleep, short of a second port.
-Three runs of the row `beside` lost no read. Their p99s, of 260 reads each, were noise: 776 and 1,932 ms now, and 1,736 for 0.5.0.
+
+**That reads pay nothing is not shown.** No read failed, but this machine was too busy to time them. In three runs of the row `beside`, the medians were 214, 274 and 219 ms, and for 0.5.0 they were 275, 152 and 162.
+Calm reads after a save had a median of 192 ms, and 231 before it. One way in which they could pay: acknowledgments that come late may make a sender take its uplink for slower than it is.
+If a quiet machine shows that, try pauses of 4 ms with every second packet acknowledged, which gained nearly as much in its one run.
