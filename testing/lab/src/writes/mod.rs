@@ -2,6 +2,7 @@
 
 mod beside;
 mod bulk;
+mod full;
 mod objects;
 mod small;
 
@@ -55,6 +56,8 @@ enum Kind {
     Beside(beside::Beside),
     /// Small objects through S3: one at a time, or a crowd beside rivals at other gateways
     Objects(objects::Objects),
+    /// Small writes to nodes that have very many chunks
+    Full(full::Full),
 }
 
 impl FromStr for Row {
@@ -83,7 +86,7 @@ impl Playable for Row {
     }
 
     fn is_last(&self) -> bool {
-        false
+        matches!(self.kind, Kind::Full(_))
     }
 
     fn play_on(&self, stage: &Stage, tally: &mut Tally) -> Result<()> {
@@ -92,6 +95,7 @@ impl Playable for Row {
             Kind::Small(row) => row.play(stage, tally),
             Kind::Beside(row) => row.play(stage, tally),
             Kind::Objects(row) => row.play(stage, tally),
+            Kind::Full(row) => row.play(stage, tally),
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
-use sectionstore_client::{Client, Error};
+use sectionstore_client::{Client, Error, Link};
 use sectionstore_gateway::HiddenChanges;
 use sectionstore_protocol::names::Head;
 use sectionstore_protocol::notice::Takedowns;
@@ -25,6 +25,12 @@ const AGAIN_WITHIN: Duration = Duration::from_secs(600);
 const SAVE_WITHIN: Duration = Duration::from_secs(10);
 const NAMES_AT_ONCE: usize = 16;
 const TOO_LONG: &str = "it takes too long";
+
+/// Whether a command with these `new` withdrawals writes the note. Files alone hide nothing that a comparison reads.
+pub fn is_due(withdrawals: &Withdrawals, new: &[usize]) -> bool {
+    let is_file = |at: &usize| matches!(withdrawals.all[*at].place, Some((.., Link::File(_))));
+    new.is_empty() || !new.iter().all(is_file)
+}
 
 /// Saves the note for the time when the chunks in `after` are withdrawn, and gives the field of the notice that names it.
 /// It warns of what it cannot note, and that keeps the note which it had.

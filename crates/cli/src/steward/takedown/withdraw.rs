@@ -185,14 +185,9 @@ impl Withdraw {
 
         let (list, pieces) = List::new(after.iter().map(|chunk| chunk.0));
         withdrawals.revision = withdrawals.revision.max(theirs.steward().revision);
-        // Files alone hide nothing that a comparison of versions reads.
-        let is_file = |at: &usize| matches!(withdrawals.all[*at].place, Some((.., Link::File(_))));
-        let hidden = if new.is_empty() || !new.iter().all(is_file) {
-            let (folder, chunks) = ((&steward, &withdrawals), (&takedowns, &after));
-            Some(times::note_hidden(client, folder, chunks, self.action.again).await)
-        } else {
-            None
-        };
+        let (folder, chunks) = ((&steward, &withdrawals), (&takedowns, &after));
+        let hidden = times::note_hidden(client, folder, chunks, self.action.again);
+        let hidden = if times::is_due(&withdrawals, &new) { Some(hidden.await) } else { None };
         withdrawals.sign(&mut steward, list, hidden)?;
         steward.notices.add_pieces(&pieces);
         for at in (0..withdrawals.all.len()).filter(|at| self.action.again || new.contains(at)) {
