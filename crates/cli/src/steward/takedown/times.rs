@@ -26,26 +26,26 @@ const SAVE_WITHIN: Duration = Duration::from_secs(10);
 const NAMES_AT_ONCE: usize = 16;
 const TOO_LONG: &str = "it takes too long";
 
-/// Whether a command with these `new` withdrawals writes the note. Files alone hide nothing that a comparison reads.
-pub fn is_due(withdrawals: &Withdrawals, new: &[usize]) -> bool {
-    let is_file = |at: &usize| matches!(withdrawals.all[*at].place, Some((.., Link::File(_))));
-    new.is_empty() || !new.iter().all(is_file)
-}
-
 /// Saves the note for the time when the chunks in `after` are withdrawn, and gives the field of the notice that names it.
 /// It warns of what it cannot note, and that keeps the note which it had.
 pub async fn note_hidden(
     client: &Client,
     (steward, withdrawals): (&Steward, &Withdrawals),
     (takedowns, after): (&Takedowns, &BTreeSet<Address>),
+    new: &[usize],
     is_again: bool,
 ) -> Vec<u8> {
+    let field = &steward.notices.steward().hidden_changes;
+    // Files alone hide nothing that a comparison of versions reads.
+    let is_file = |at: &usize| matches!(withdrawals.all[*at].place, Some((.., Link::File(_))));
+    if !new.is_empty() && new.iter().all(is_file) {
+        return field.clone();
+    }
     let unless = |is_gone, chunk| if is_gone { Err(Error::TakenDown(chunk)) } else { Ok(()) };
     let (takedowns, lost, after) = (takedowns.clone(), withdrawals.lost(), after.clone());
     let is_gone = move |chunk| unless(takedowns.is_purged(&chunk) || lost.contains(&chunk), chunk);
     let own = &client.reader().with_filter(is_gone);
     let afterwards = &own.clone().with_filter(move |it| unless(after.contains(&it), it));
-    let field = &steward.notices.steward().hidden_changes;
     let deadline = Instant::now() + if is_again { AGAIN_WITHIN } else { WITHIN };
 
     let renew = async {

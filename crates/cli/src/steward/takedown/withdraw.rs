@@ -186,9 +186,8 @@ impl Withdraw {
         let (list, pieces) = List::new(after.iter().map(|chunk| chunk.0));
         withdrawals.revision = withdrawals.revision.max(theirs.steward().revision);
         let (folder, chunks) = ((&steward, &withdrawals), (&takedowns, &after));
-        let hidden = times::note_hidden(client, folder, chunks, self.action.again);
-        let hidden = if times::is_due(&withdrawals, &new) { Some(hidden.await) } else { None };
-        withdrawals.sign(&mut steward, list, hidden)?;
+        let hidden = times::note_hidden(client, folder, chunks, &new, self.action.again).await;
+        withdrawals.sign(&mut steward, list, Some(hidden))?;
         steward.notices.add_pieces(&pieces);
         for at in (0..withdrawals.all.len()).filter(|at| self.action.again || new.contains(at)) {
             withdrawals.all[at].signed_at = Some(SystemTime::now());
