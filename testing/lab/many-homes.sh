@@ -9,7 +9,8 @@
 #
 # $MACHINES lists each machine's IP:PORT for `lab overlay`, and the run begins at the Unix time $START.
 # With a number of hosts that is no multiple of five, a blackout hits all of them alike.
-# If $RIVAL names a program, every second gateway runs that in the place of `sectionstore`.
+# If $RIVAL names a program, every second gateway runs that in the place of `sectionstore`. Machines differ,
+# so after the calm each gateway changes to the other program, and the calm is played again.
 # Needs Linux, iproute2, curl and Python.
 set -eu
 : "${BIN:=$PWD/target/release}" "${KIT:=$PWD/kit}" "${RESULTS:=$PWD/out}" "${DISKS:=$PWD/data}"
@@ -30,12 +31,12 @@ growth() {
 
 : "${GROWTH:=$(growth)}"
 : "${SET_UP:=$GROWTH,plant=$SCANS_EACH:$PLANT_SECONDS,idle:$half,names:50@0x0,idle:$half}"
-: "${CALM:=new:30$few,calm:$MINUTE,calm:$((2 * MINUTE))}"
+: "${CALM:=new:30$few,calm:$MINUTE,calm:$MINUTE,idle:$half}"
 : "${CHURN:=churn=$LEAVERS:$((3 * MINUTE)),calm:$half}"
 : "${CRAWLING:=crawl=$CRAWL:$MINUTE,calm:$((MINUTE / 4)),calm:$half}"
 : "${LOSS:=storm=$((HOMES / 10)):1,calm:$half,calm:$((2 * MINUTE)),census:$half$few}"
 : "${BLACKOUT:=dark=$(((HOMES - HOMES / 10) * 55 / 100)):$((2 * MINUTE))$few,calm:$MINUTE$few,calm:$((3 * half))$few,census:$half$few}"
-before_the_dark=$SET_UP,$CALM,$CHURN,$CRAWLING,$LOSS
+before_the_dark=$SET_UP,$CALM${RIVAL:+,$CALM},$CHURN,$CRAWLING,$LOSS
 phases=$before_the_dark,$BLACKOUT,finish:$((MINUTE < 30 ? 30 : MINUTE))
 export SECTIONSTORE_TICKET=$KIT/ticket SECTIONSTORE_MAP_DIR=$DISKS/map SECTIONSTORE_GATEWAY_DISK_CACHE_MIB=0
 PATH=$BIN:$PATH times=$(dirname "$0")/times.py
@@ -93,8 +94,12 @@ allowance() {
 # With 0.011 uploads of 1 MiB for each, 2,000 reads a second come with 23 MB/s of writes.
 inside() {
     local out=$RESULTS/$1 program=$BIN/sectionstore
-    (($1 < HOSTS || ($1 - HOSTS) % 2 == 0)) || program=${RIVAL:-$program}
-    echo "$program" >"$out/program"
+    if (($1 >= HOSTS)) && [[ $RIVAL ]]; then
+        local programs=("$program" "$RIVAL")
+        program=$DISKS/sectionstore
+        ln -s "${programs[$1 % 2]}" "$program"
+        after "$SET_UP,$CALM" -2 && ln -sf "${programs[1 - $1 % 2]}" "$program" &
+    fi
     "$times" watch "$out" "$DISKS" --emulator $PPID --until "$(end_of "$phases")" 2>"$out/watch.log" &
     lab fleet --binary "$program" --kit "$KIT" --out "$RESULTS" --data "$DISKS" --ip "10.200.$1.1" \
         --share "$1" --start "$START" --hosts "$HOSTS" --gateways "$GATEWAYS" --seed "$SEED" --phases "$phases" \

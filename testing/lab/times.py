@@ -97,7 +97,9 @@ def watch(out: Path, disks: Path, emulator: int, until: int) -> None:
                 for line in times.read().split(b"\n")[:-1]:
                     gateway, read = json.loads(line).get("pid", gateway), read + len(line) + 1
             with suppress(OSError):
-                look |= {"gateway": process_seconds(gateway), "pid": gateway} if gateway else {}
+                if gateway:
+                    program = os.readlink(f"/proc/{gateway}/exe")
+                    look |= {"gateway": process_seconds(gateway), "pid": gateway, "program": program}
             print(json.dumps(look), file=file)
             time.sleep(LOOK_EVERY_S - time.time() % LOOK_EVERY_S)
 
@@ -139,13 +141,18 @@ def ratio(part: float, whole: float) -> float:
 
 class Machine:
     def __init__(self, folder: Path) -> None:
-        self.number, self.program = int(folder.name), (folder / "program").read_text().strip()
+        self.number = int(folder.name)
         self.is_gateway = (folder / "times.jsonl").exists()
         self.has_ended = (folder / "status").exists() and (folder / "status").read_text() == "0\n"
         self.looks, self.links = lines(folder / "machine.jsonl"), lines(folder / "links.jsonl")
         times = lines(folder / "times.jsonl")
         self.metrics = [line | {"at": line["at"] / 1000} for line in times if line["kind"] == "metrics"]
         self.all_requests = [line for line in times if line["kind"] != "metrics"]
+
+    def program(self, phase: Phase) -> str:
+        """What its gateway ran at the phase's end."""
+        looks = (look for look in reversed(self.looks) if look["at"] < phase.end and "program" in look)
+        return next((str(look["program"]) for look in looks), "")
 
     def requests(self, phase: Phase, *kinds: str) -> list[Line]:
         return [it for it in self.all_requests if it["kind"] in kinds and phase.start <= it["due"] / 1000 < phase.end]
@@ -263,14 +270,18 @@ def table(results: Path, each: bool) -> None:
     if unfinished := [it.number for it in machines if not it.has_ended]:
         print(f"**These machines have failed or not ended: {unfinished}.**")
 
-    programs = {it.program: [other for other in gateways if other.program == it.program] for it in gateways}
-    readers = {str(it.number): [it] for it in gateways} if each else programs
+    def readers(phase: Phase) -> list[tuple[str, list[Machine]]]:
+        named: dict[str, list[Machine]] = {}
+        for it in gateways:
+            named.setdefault(f"{it.number}: " * each + it.program(phase), []).append(it)
+        return sorted(named.items())
+
     heads = ["phase", "gateways", "reads", "missed", "p50, ms", "p99, ms", "uncached, %"]
     heads += ["cores: computing, sending, queued", "s a GiB", "uploads, missed, p50, p99", "crawl, missed", "late, %"]
     rows = [
         [phase.name, name, *request_row(group, group if each else machines, phase)]
         for phase in phases
-        for name, group in readers.items()
+        for name, group in readers(phase)
         if phase.name.endswith("idle") or any(gateway.requests(phase, "read") for gateway in group)
     ]
     print_table("Requests", heads, rows)
