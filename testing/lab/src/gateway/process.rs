@@ -12,6 +12,7 @@ use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::StatusCode;
+use hyper::body::Body;
 use hyper::header::{CONTENT_LOCATION, LOCATION};
 use rustix::process::Signal;
 use sectionstore_checker::content;
@@ -26,6 +27,8 @@ use crate::process::Child;
 const TOKEN: &str = "TheTokenOfTheCheckersOwnGateway0";
 /// Longer than any of the gateway's own time limits.
 const PATIENCE: Duration = Duration::from_secs(90);
+/// The most room that is made for a body before it comes.
+const ROOM: u64 = 4 << 20;
 
 pub struct GatewayProcess {
     pub http: Gateway,
@@ -120,10 +123,12 @@ impl GatewayProcess {
             StatusCode::UNAVAILABLE_FOR_LEGAL_REASONS => return Ok(Answer::TakenDown),
             status => bail!("{status}"),
         }
-        let mut body = Vec::new();
+        let mut body = Vec::with_capacity(response.size_hint().lower().min(ROOM) as usize);
         let cut = loop {
             match timeout(PATIENCE, response.frame()).await {
-                Ok(Some(Ok(frame))) => body.extend(frame.into_data().unwrap_or_default()),
+                Ok(Some(Ok(frame))) => {
+                    body.extend_from_slice(frame.data_ref().map_or(&[], |it| it))
+                }
                 Ok(None) => break false,
                 Ok(Some(Err(_))) | Err(_) => break true,
             }
