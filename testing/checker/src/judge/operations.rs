@@ -1,6 +1,6 @@
 //! Promises 1, 2 and 4 for each write and each read.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use sectionstore_protocol::client::{self, Confirmed};
 use sectionstore_protocol::wire::Confirmation;
@@ -65,8 +65,17 @@ pub fn check(facts: &Facts, chains: &Chains, verdict: &mut Verdict) {
         copies.as_ref().is_some_and(|copies| !copies.contains_key(chunk))
             && is_excused(facts, chains, write)
     };
+    // Making a record again takes a millisecond, and a fleet reads each many times.
+    let mut right = HashSet::new();
     for event in facts.events {
         if let Event::Read(read) = event {
+            if let Answer::Bytes { hash, length, cut } = read.answer {
+                let answer = (read.seed, &read.rest, &read.range, hash, length, cut);
+                if right.contains(&answer) || is_right(read, hash, length, cut) {
+                    right.insert(answer);
+                    continue;
+                }
+            }
             check_read(facts, chains, read, is_lost, verdict);
         }
     }
@@ -128,7 +137,18 @@ fn check_confirmation(
     }
 }
 
-/// `is_lost` says whether a chunk is gone in a way that promise 1 allows.
+fn is_right(read: &Read, hash: Address, length: usize, cut: bool) -> bool {
+    let mut bytes = content::file(read.seeds());
+    if let Some(range) = &read.range {
+        bytes = bytes.slice(range.start as usize..range.end as usize);
+    }
+    if cut {
+        bytes.truncate(length);
+    }
+    content::hash(&bytes) == hash
+}
+
+/// Judges a read that has not given the right bytes. `is_lost` says whether a chunk is gone in a way that promise 1 allows.
 fn check_read(
     facts: &Facts,
     chains: &Chains,
@@ -140,19 +160,7 @@ fn check_read(
         |seed| facts.saved.get(&seed).filter(|(w, _)| w.span.end + facts.skew < read.span.start);
     let saved: Option<Vec<_>> = read.seeds().map(saved).collect();
     let (check, what) = match &read.answer {
-        Answer::Bytes { hash, length, cut } => {
-            let mut bytes = content::file(read.seeds());
-            if let Some(range) = &read.range {
-                bytes = bytes.slice(range.start as usize..range.end as usize);
-            }
-            if *cut {
-                bytes.truncate(*length);
-            }
-            if content::hash(&bytes) == *hash {
-                return;
-            }
-            (Check::Bytes, format!("{length} wrong bytes"))
-        }
+        Answer::Bytes { length, .. } => (Check::Bytes, format!("{length} wrong bytes")),
         Answer::NotFound if saved.is_some() => (Check::Denial, "not found, but saved".into()),
         Answer::Error(error) if read.due && !is_rightly_unavailable(facts, read) => {
             (Check::Survival, error.clone())
