@@ -22,8 +22,9 @@ use crate::namespace::Namespace;
 
 /// A machine's homes have the ports from here on. All other parties are clients.
 const FIRST_PORT: u16 = 10_000;
-const HOMES_EACH: u16 = 512;
+const HOMES_EACH: u16 = 384;
 const CLIENT: u16 = u16::MAX;
+const MOST_MACHINES: u8 = (CLIENT / HOMES_EACH) as u8;
 /// Tickets name only the founder, who has the first port. This is a mixed home with the best link.
 const FOUNDERS_HOME: usize = 9;
 /// A bundle leaves when it is this long, or when its first packet has used a third of its delay.
@@ -59,8 +60,7 @@ impl Overlay {
     /// Runs the command to its end, and prints what was carried in every ten seconds.
     pub fn run(&self) -> Result<()> {
         let Self { number, ref machines, .. } = *self;
-        let most = usize::from(CLIENT / HOMES_EACH);
-        ensure!(machines.len() <= most, "there can be {most} machines");
+        ensure!(machines.len() <= MOST_MACHINES.into(), "there can be {MOST_MACHINES} machines");
         let own = *machines.get(usize::from(number)).context("no machine has that number")?;
         let (inside, device) = (Namespace::new()?, format!("homes{number}"));
         let mut emulator = Emulator::new(self.link, ends, None);
@@ -116,7 +116,7 @@ impl Overlay {
 fn ends(packet: &[u8]) -> Option<[u16; 2]> {
     let [from, to] = ports(packet)?;
     let party = |ip: &[u8], port: u16| {
-        let &[10, 200, machine @ ..128, 1] = ip else { return None };
+        let &[10, 200, machine @ ..MOST_MACHINES, 1] = ip else { return None };
         let home = port.checked_sub(FIRST_PORT).filter(|home| *home < HOMES_EACH);
         Some(home.map_or(CLIENT, |home| u16::from(machine) * HOMES_EACH + home))
     };
@@ -230,6 +230,18 @@ impl Peer {
 mod tests {
     use super::*;
     use crate::homes::links::tests::links;
+
+    #[test]
+    fn the_last_machines_last_home_is_not_taken_for_a_client() {
+        let to = |machine: u8, home: u16| {
+            let mut bytes = vec![0x45, 0, 0, 0, 0, 0, 0, 0, 0, 17, 0, 0];
+            bytes.extend([10, 200, 0, 1, 10, 200, machine, 1, 0x27, 0x10]);
+            bytes.extend((FIRST_PORT + home).to_be_bytes());
+            ends(&bytes).map(|[_, to]| to)
+        };
+        assert_eq!(to(169, 383), Some(170 * 384 - 1));
+        assert_eq!([to(169, 384), to(170, 0)], [Some(CLIENT), None]);
+    }
 
     #[test]
     fn a_slow_bundle_keeps_its_times_and_a_lost_one_counts_as_late() {
