@@ -61,12 +61,8 @@ impl Observer {
     /// One that keeps looking at the whole network.
     pub fn start(client: Client, ticket: Ticket, recorder: Recorder) -> Self {
         let observer = Self::new(client, ticket, recorder);
-        let (mapper, fetcher) = (observer.clone(), observer.clone());
-        tokio::spawn(async move {
-            while mapper.look().await.is_ok() {
-                sleep(POLL).await;
-            }
-        });
+        let fetcher = observer.clone();
+        tokio::spawn(observer.clone().look_every(POLL));
         tokio::spawn(async move {
             loop {
                 fetcher.fetch().await;
@@ -74,6 +70,13 @@ impl Observer {
             }
         });
         observer
+    }
+
+    /// Keeps its sections and its ticket fresh, until the client is closed.
+    pub async fn look_every(self, pause: Duration) {
+        while self.look().await.is_ok() {
+            sleep(pause).await;
+        }
     }
 
     /// The latest that was seen of each section.
