@@ -29,6 +29,8 @@ READ_LIMIT_MS = 60 + 8 * 2**21 / (22 * 24.2e3)
 GATEWAY_LIMIT_S_PER_GIB = 4
 # With more late packets than this, a phase measures the emulator.
 VOID_PERCENT = 1
+# Reads are also told apart by the percent of their gateway's machine that other tenants took, in steps of ten seconds.
+QUIET_PERCENT, STEP_S = 15, 10
 # What a host has to finish. Under steady uploads, some node is always fetching a spare copy.
 WORK = ("joining", "repairing")
 SHARES = ("computing", "sending", "emulator", "disk", "stolen", "waiting")
@@ -157,6 +159,15 @@ class Machine:
     def requests(self, phase: Phase, *kinds: str) -> list[Line]:
         return [it for it in self.all_requests if it["kind"] in kinds and phase.start <= it["due"] / 1000 < phase.end]
 
+    def quiet_reads(self, phase: Phase) -> list[Line]:
+        """The reads of those steps in which little was stolen from this machine."""
+        steps: dict[int, list[Line]] = {}
+        for read in self.requests(phase, "read"):
+            steps.setdefault((read["due"] / 1000 - phase.start) // STEP_S, []).append(read)
+        starts = {step: phase.start + step * STEP_S for step in steps}
+        stolen = {step: self.shares(at, at + STEP_S)[SHARES.index("stolen")] for step, at in starts.items()}
+        return [read for step, reads in steps.items() if stolen[step] < QUIET_PERCENT for read in reads]
+
     def finished(self, phase: Phase) -> float:
         """Seconds from the phase's start until the work that came up in it was done, or NaN without any."""
         if self.is_gateway:
@@ -217,6 +228,7 @@ def request_row(gateways: Sequence[Machine], machines: Sequence[Machine], phase:
     hits, misses, merges = (used.get(f"cache_{name}_total", 0) for name in ("hits", "misses", "merges"))
     return [
         *spread(reads),
+        ", ".join(spread([it for gateway in gateways for it in gateway.quiet_reads(phase)])) if reads else "",
         show(ratio(100 * misses, hits + misses + merges)),
         ", ".join(show(cores, 2) for cores in (user, kernel, queued)) if used else "",
         show(ratio(user + kernel, used.get("fetched_bytes_total", 0) / 2**30), 1) if reads else "",
@@ -273,10 +285,10 @@ def table(results: Path, each: bool) -> None:
     def readers(phase: Phase) -> list[tuple[str, list[Machine]]]:
         named: dict[str, list[Machine]] = {}
         for it in gateways:
-            named.setdefault(f"{it.number}: " * each + it.program(phase), []).append(it)
+            named.setdefault(f"{it.number}: " * each + Path(it.program(phase)).parent.name, []).append(it)
         return sorted(named.items())
 
-    heads = ["phase", "gateways", "reads", "missed", "p50, ms", "p99, ms", "uncached, %"]
+    heads = ["phase", "gateways", "reads", "missed", "p50, ms", "p99, ms", "the same on quiet machines", "uncached, %"]
     heads += ["cores: computing, sending, queued", "s a GiB", "uploads, missed, p50, p99", "crawl, missed", "late, %"]
     rows = [
         [phase.name, name, *request_row(group, group if each else machines, phase)]
