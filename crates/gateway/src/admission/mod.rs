@@ -175,7 +175,8 @@ impl Gate {
         if ticket.flow.kind.opens() {
             let is_newcomer = state.usage.is_newcomer(ticket.flow, ticket.counted_bytes);
             let waits = [Rank::ONE_RECORD, Rank::HEAVIEST_LIGHT].map(|rank| state.wait(rank, true));
-            state.patience.note_asked(is_newcomer.then_some(ticket.bytes), waits);
+            let queued_bytes = state.queue.ahead_of(Rank::HEAVIEST_LIGHT).bytes;
+            state.patience.note_asked(is_newcomer.then_some(ticket.bytes), waits, queued_bytes);
         }
         if ticket.flow.source.is_some() && Visit::current().stage == Stage::New {
             let refusal = self.judge(&mut state, ticket, rank);

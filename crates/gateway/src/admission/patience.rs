@@ -52,8 +52,8 @@ pub(super) struct Patience {
     step_began: Instant,
     /// The latest steps, as long as they may be a flood's.
     flooded: VecDeque<Step>,
-    /// Since when people's queue has stood, and the longest that it has been.
-    standing: Option<(Instant, Duration)>,
+    /// Since when people's queue has stood, and the most bytes that it has had.
+    standing: Option<(Instant, usize)>,
     /// When the overload last showed.
     worn_out: Option<Instant>,
     refused: Option<Instant>,
@@ -103,11 +103,12 @@ impl Patience {
         &mut self,
         newcomers_bytes: Option<usize>,
         [newcomers_wait, wait]: [Duration; 2],
+        queued_bytes: usize,
     ) {
         let now = Instant::now();
         if now - self.step_began >= FLOOD.1 {
             self.step_began = now;
-            let (is_flood, has_stood) = (self.end_step(), self.has_stood(wait));
+            let (is_flood, has_stood) = (self.end_step(), self.has_stood(wait, queued_bytes));
             if is_flood && newcomers_wait > 2 * LIGHT.0 || has_stood {
                 self.worn_out = Some(now);
             }
@@ -151,11 +152,12 @@ impl Patience {
             && later.excess_reads() >= CHANCE.1
     }
 
-    fn has_stood(&mut self, wait: Duration) -> bool {
+    /// Only its bytes tell whether it shrinks, as the wait swings with the speed of a starved machine.
+    fn has_stood(&mut self, wait: Duration, bytes: usize) -> bool {
         self.standing = match self.standing {
             _ if wait <= LIGHT.0 => None,
-            Some((since, longest)) if wait >= longest * 3 / 4 => Some((since, longest.max(wait))),
-            _ => Some((Instant::now(), wait)),
+            Some((since, most)) if bytes >= most / 4 * 3 => Some((since, most.max(bytes))),
+            _ => Some((Instant::now(), bytes)),
         };
         self.standing.is_some_and(|(since, _)| since.elapsed() >= STANDS_FOR)
     }

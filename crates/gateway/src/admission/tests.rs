@@ -415,6 +415,22 @@ async fn a_page_or_a_block_does_not_wait_behind_a_burst_of_chunks() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lasting_overload_is_noticed_although_the_processors_speed_swings() {
+    let gateway = Gateway::new();
+    let swings = async {
+        for speed in [40, 100].repeat(15) {
+            gateway.mib_per_second.set(speed);
+            sleep(2 * SECOND).await;
+        }
+    };
+    let outcomes = tokio::join!(gateway.crowd(steady(90, 60)), swings).0;
+    assert!(outcomes.len() - refused(&outcomes) >= 3500, "{} were refused", refused(&outcomes));
+    // That is how long a queue may stand.
+    let late = outcomes.iter().flatten().filter(|time| **time > 6 * SECOND).count();
+    assert_eq!(late, 0, "p99 is {:?}", p99(&outcomes));
+}
+
+#[tokio::test(start_paused = true)]
 async fn among_many_nodes_a_gateway_that_is_itself_full_keeps_its_queue_short() {
     let outcomes = Gateway::new().offer(steady(250, 20), |number| number, &[MIB]).await;
     assert!(outcomes.len() - refused(&outcomes) >= 1950, "{} were refused", refused(&outcomes));
