@@ -53,7 +53,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [fleets.md](fleets.md) | Running thousands of real processes without a conductor. |
 | [full-size.md](full-size.md) | The runs of 25,000 nodes, real and simulated, and a million on paper. |
 | [thousands-of-homes.md](thousands-of-homes.md) | Whether the aims for reading hold when one gateway faces thousands of mixed homes. |
-| [where-the-time-goes.md](where-the-time-goes.md) | The questions for the next runs on many machines, their limit and their method. |
+| [where-the-time-goes.md](where-the-time-goes.md) | Where the time went among 5,000 homes, and what that says of the engine and of dividing the sections. |
 | [v0.1.0.md](v0.1.0.md) | The first whole version, which later ones are measured against. |
 | [simplifying.md](simplifying.md) | What was merged, removed or left alone once the features were done. |
 | [words.md](words.md) | Replacing our private words with the field's. |

@@ -59,7 +59,7 @@ Eight gateways with caches served 2,000 reads a second. Records were 16 KiB, and
 
 ## More from 5,600 homes
 
-This is the run of `4d170276` in [docs/scale.md](../docs/scale.md#reads-from-5600-mixed-homes).
+This is the run of `4d170276` in [thousands-of-homes.md](thousands-of-homes.md#the-figures).
 
 - **250 reads a second through one gateway are not shown.** Its machine took in about 300 MB/s, or 140 reads, and 13% of all packets were late. The gateway itself used 2.6 cores. From 48 reads a second on, it took 9 to 12 processor seconds for a GiB in calm phases.
 - **Of five gateways, one caused all the failures and the slow tail under churn.** Its machine was short of processor time. Under churn the other four had a p99 of 322 to 451 ms. After the loss they failed no read, with a p99 of 474 to 515.

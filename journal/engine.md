@@ -1,6 +1,7 @@
 # An engine that drives QUIC for a client's reads: built, and not merged
 
 **It is [a patch](patches/read-engine.patch).** It adds a second transport of about 2,000 lines and a second handshake for each node, and has had no independent test. We will not pay that for the gain below.
+[Among 5,000 homes](where-the-time-goes.md#does-the-engine-pay-not-enough) it saved about a tenth.
 It applies to the commit that added it. `cargo update` must then renew `testing/fuzz/Cargo.lock`, and its change to the test of busy endpoints needs an independent reading.
 
 With it, a client reads from the nodes that it reaches directly by an *engine*: one task on each transport's thread, which drives noq-proto in batches over sockets of its own.

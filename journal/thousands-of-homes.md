@@ -13,10 +13,43 @@ So 32 cores would be full before any fault. The fleet needs about 240 for its ho
 
 ## The answer
 
-Only in part: [scale.md](../docs/scale.md) has the table. No answer was wrong and nothing was lost. At 50 reads a second under churn, three of five gateways met 150 and 350 ms.
+Only in part: [the figures](#the-figures) are below. No answer was wrong and nothing was lost. At 50 reads a second under churn, three of five gateways met 150 and 350 ms.
 The blackout's p99 missed its aim in a sound measurement. 250 a second through one gateway, and the return, could not be measured soundly on these machines.
 
 Nodes and gateways were `4d170276`, and the lab was that of `659e793f`. It took 272 core-hours: 11 for a rehearsal, 125 for the plan, and the rest while machines started or stood idle before and after it.
+
+## The figures
+
+    testing/lab/many-homes.sh found                                      # copy the kit to 31 hosts and 5 gateways' machines
+    MACHINES=IP0:9000,IP1:9000,… START=UNIX_TIME testing/lab/many-homes.sh share N
+    checker judge --skew-ms 100 --figures figures.json out/*/record
+
+The script was that of `659e793f`, and took 27 minutes. [Today's](where-the-time-goes.md) plays another load. Nodes and gateways were `4d170276`, in 64 sections with the default 43 elders. Each node had an emulated mixed home's connection, without NAT, and about 30 MiB of data in memory.
+Reads were uncached, of 2 MiB, and spread evenly over 7,636 records.
+
+**No byte was wrong, no chunk was lost, and no history forked. The aims for speed are only partly met.** The [verdict](../docs/plots/many-homes.txt) still fails, as four healthy nodes were removed:
+three in the growth and one after the blackout, each while the hosts were nearly full.
+
+| gateways × reads a second | while | reads | failed | p50, ms | p99, ms | aim | |
+|---|---|---|---|---|---|---|---|
+| 5 × 12 | new gateways' first 12 s; ready after 8 s | 720 | 0 | 412 | 609 | p99 600 | just missed |
+| 1 × 48 | calm, a minute later | 2,845 | 0 | 184 | 330 | 150; 350 | p50 missed |
+| 1 × 62 | calm, another minute later | 2,523 | 0 | 162 | 262 | 150; 350 | p50 missed |
+| 1 × 125 | calm | 4,955 | 0 | 517 | 995 | | void |
+| 1 × 250 | calm | 7,639 | **3,364** | 646 | failed | | void |
+| 5 × 50 | calm | 15,238 | 0 | 163 | 649 | 150; 350 | **missed** |
+| 5 × 50 | 30 nodes die and 30 join each minute | 29,681 | 0 | 154 | 2,817 | 150; 350 | **missed** |
+| 5 × 50 | the 150 s after a sudden loss of 10% | 37,722 | **2,388** | | failed | | void |
+| 1 × 62 | 55% of the remaining 5,040 are dark | 7,295 | 0 | 248 | 1,147 | p99 800 | **missed** |
+| 1 × 62 | the minute after they all return | 3,708 | 0 | 297 | 4,851 | p99 800 | void |
+| 1 × 62 | the next 90 s | 5,620 | 0 | 160 | 278 | p99 800 | met |
+
+A row is *void* if the emulator delivered over 1% of its packets late. Every failed read was a 503.
+
+**250 reads a second through one gateway are not shown,** as its machine could take in only 140. Of five gateways, one that was short of processor time caused all the failures and the slow tail under churn.
+In the blackout the library twice failed to read one saved chunk.
+No section lost its quorum in the sudden loss, and promise 5 held after that loss and after the blackout.
+[The figures](../docs/plots/many-homes.jsonl) have each phase, and the journal has [each gateway](#the-machines-in-each-phase), and [writes and reads by name](earlier-figures.md#more-from-5600-homes).
 
 ## Home connections across machines
 
@@ -63,6 +96,8 @@ The processors' share includes time that other tenants took.
 The second gateway began to refuse reads before the loss. Its machine counted 6.9 busy cores while the gateway got 1.5, so we put the failures down to other tenants. We did not record stolen time by phase, so that is an inference.
 
 ## Not traced
+
+[A later run](where-the-time-goes.md#the-unavailable-chunk) explains the first two.
 
 - **Two reads by the library of one saved chunk were "unavailable"** after 30 s, 39 and 79 s into the blackout. The last census found no chunk missing.
 - **Four healthy nodes were removed,** at 180, 214 and 237 s, with the hosts about 85% busy, and 16 s into the return, with the hosts full.
