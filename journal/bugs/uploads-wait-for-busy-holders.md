@@ -6,7 +6,7 @@ Each gateway read 67 records a second, and uploaded 0.7 chunks. From the ninth m
 
 - In each, no holder had the chunk for 21 s, and then four had it within three more. The write ended another 20 s later.
 - Four gateways had them. Twice, one gateway had two at the same holders.
-- In four, none of the seven closest nodes had died.
+- In five, none of the seven closest nodes had died.
 - There was none in the first eight minutes of reads, and none after the full hour.
 
 ## The likely cause
