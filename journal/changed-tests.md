@@ -1002,3 +1002,5 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `a_copy_of_the_stock_has_no_volunteers_key_…` | Its node could [take a seat before the test saw it as an adult](chance-failures.md#a-node-that-is-an-adult-for-a-fifth-of-a-second). An elder now counts as an adult, which it is. | As strict, by an independent reading. Only a promoted member has a seat, so the node must still have taken the address. A joiner or newcomer still does not count, and the later demands are the same. |
 | `known-bugs/s3/time-goes-forward.py`, and the two seeded tests of edits' notes | [The bug is fixed](bugs/time-goes-forward.md#the-fix-the-notice-names-the-note), and the script's case is part of `mistakes` in `s3_faults.py`. The seeded tests keep their seeds, histories and demands in `s3/tests/withdrawn.rs`, where the steward now writes the note. | Not yet read by anyone else. |
 | `s39_from_the_second_night_next_to_nothing_is_fetched`, and the scenarios that drop or record fetches | The first counted calls as chunks, and a [bundle](small-files.md) asks for several. It counts each chunk that is asked for, against the same limits. The filters of the others now match bundles too. A scripted liar hears a bundle as a fetch of its first chunk, so it withholds all that it did. Where a few bytes stand for a large chunk, nodes send no bundles. | Not checked yet. |
+| A fleet's new clients and new gateways | Their ticket named only the founder, who [shut their addresses out](bugs/tickets-node-shuts-new-clients-out.md). It now names 16 of today's adults, as in `lab run`. The fault stays open. | not yet checked |
+| The judge of reads' bytes | It makes a record's bytes once for each distinct right answer. A wrong one is judged each time. | not yet checked |
