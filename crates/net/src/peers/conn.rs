@@ -68,10 +68,19 @@ pub struct Conn {
     /// The bytes that the peer has been charged for, as they may have arrived unread.
     unread: AtomicU64,
     least_rtt_micros: AtomicU64,
+    silence: Mutex<Option<Silence>>,
     /// Of a peer's connections, the one with the latest rank is used.
     pub rank: Instant,
     /// The exchanges on it now, and when the last one ended.
     usage: Mutex<(usize, Instant)>,
+}
+
+/// When a [`Conn`] was given a message, and how many packets had left and arrived by then.
+#[derive(Clone, Copy, Debug)]
+pub struct Silence {
+    pub since: Instant,
+    pub sent: u64,
+    pub heard: u64,
 }
 
 /// Keeps a [`Conn`] from being closed as unused.
@@ -122,6 +131,7 @@ impl Conn {
             metered: Default::default(),
             unread: 0.into(),
             least_rtt_micros: u64::MAX.into(),
+            silence: None.into(),
             rank,
             usage,
         }
@@ -230,6 +240,22 @@ impl Conn {
         let stats = self.connection.stats();
         (stats.lost_packets as f64 + usual * USUAL_PACKETS)
             / (stats.sent_packets as f64 + USUAL_PACKETS)
+    }
+
+    /// It is about to be given a message. If an earlier one has left and nothing has arrived since, the silence
+    /// counts from that one, whose call may have ended.
+    pub fn begin_silence(&self) -> Silence {
+        let (stats, mut silence) = (self.connection.stats(), lock(&self.silence));
+        let (sent, heard) = (stats.udp_tx.datagrams, stats.udp_rx.datagrams);
+        let earlier = silence.filter(|it| it.heard == heard && it.sent != sent);
+        *silence.insert(earlier.unwrap_or(Silence { since: Instant::now(), sent, heard }))
+    }
+
+    /// Counts the silence anew, for later messages too.
+    pub fn restart_silence(&self) -> Instant {
+        let now = Instant::now();
+        lock(&self.silence).iter_mut().for_each(|silence| silence.since = now);
+        now
     }
 
     /// How many packets have left.

@@ -13,14 +13,14 @@ use std::time::Duration;
 use iroh::endpoint::Connection;
 use iroh::{EndpointAddr, EndpointId, RelayUrl, TransportAddr};
 use sectionstore_protocol::{PublicKey, Reach};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::{debug, warn};
 
 use super::{gossip, serve};
 use crate::config::PartyRole;
 use crate::meter::HANDSHAKE_BYTES;
-use crate::peers::conn::Conn;
+use crate::peers::conn::{Conn, Silence};
 use crate::peers::session::Session;
 use crate::quic::endpoint::{EAGER_RTT, for_dial};
 use crate::quic::socket::Bound;
@@ -43,21 +43,21 @@ pub fn start(shared: &Arc<Shared>, session: &Arc<Session>, reach: &Arc<Reach>) {
     });
 }
 
-/// Closes `conn` if it proves dead. `sent` and `heard` are its counts from before it was given a message.
+/// Closes `conn` if it proves dead.
 pub async fn watch(
     shared: &Arc<Shared>,
     session: &Arc<Session>,
     reach: &Arc<Reach>,
     conn: &Arc<Conn>,
-    (sent, heard): (u64, u64),
+    Silence { mut since, sent, heard }: Silence,
 ) {
     let rtt = conn.rtt();
     'anew: loop {
         let silence = SILENCE + 3 * rtt.max(2 * shared.dialler.usual());
         // Checking the relays costs no handshake with the peer, so that need not wait as long.
         let quiet = SILENCE + 3 * rtt;
-        for pause in [quiet, silence - quiet] {
-            sleep(pause).await;
+        for lasted in [quiet, silence] {
+            sleep_until(since + lasted).await;
             if conn.heard() != heard {
                 return;
             } else if conn.sent() == sent {
@@ -65,6 +65,7 @@ pub async fn watch(
                 while conn.sent() == sent {
                     sleep(SILENCE).await;
                 }
+                since = conn.restart_silence();
                 continue 'anew;
             }
             shared.relays.request_check();
@@ -85,6 +86,7 @@ pub async fn watch(
             }
             return;
         }
+        since = conn.restart_silence();
     }
 }
 

@@ -251,9 +251,9 @@ async fn exchange<T, F: Future<Output = Result<T, Fault>>>(
             .conn(None, &to.reach, || dial::start(shared, session, &to.reach))
             .await?
             .enter();
-        let counts = (conn.sent(), conn.heard());
+        let silence = conn.begin_silence();
         let watched = async {
-            dial::watch(shared, session, &to.reach, &conn, counts).await;
+            dial::watch(shared, session, &to.reach, &conn, silence).await;
             pending().await
         };
         let outcome = tokio::select! {

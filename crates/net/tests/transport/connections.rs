@@ -44,9 +44,8 @@ fn a_peer_that_restarts_elsewhere_is_reached_by_the_first_call() {
     reach_again(false);
 }
 
-/// Open: journal/bugs/dead-connection-outlasts-its-calls.md. Each call ends before the silence is long enough for a new dial.
+/// Each call ends before the silence is long enough for a new dial.
 #[test]
-#[should_panic(expected = "it is not dialled again")]
 fn a_peer_that_restarts_after_a_slow_handshake_is_reached_by_repeated_short_calls() {
     let runtime = Runtime::new().unwrap();
     let mut caller = runtime.block_on(Party::node(0));
