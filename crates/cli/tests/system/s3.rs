@@ -136,6 +136,11 @@ fn a_sync_sends_a_correction_after_several_withdrawals_a_purge_and_a_new_key() -
 }
 
 #[test]
+fn signing_again_replaces_a_note_of_times_that_is_lost_or_withdrawn() -> Result<()> {
+    python("s3_faults.py", "lost_times")
+}
+
+#[test]
 fn rclone_fails_for_a_file_that_cannot_be_read_and_empties_no_folder() -> Result<()> {
     python("s3_faults.py", "lost_file")
 }

@@ -201,6 +201,32 @@ def lose(body: bytes) -> None:
         copy.unlink()
 
 
+def lost_times() -> None:
+    def steward(command: str) -> None:
+        said = shell(f"sectionstore steward {command} --dir $DEV/steward --yes 2>&1")
+        assert "is not noted" not in said, said
+
+    def check_at_a_new_gateway() -> None:
+        with gateway("--s3", f"{os.environ['DEV']}/dev.json") as url:
+            until(lambda: once(url).head_object(**at("page"))["LastModified"] == before)
+
+    shell("printf 1884 > file; sectionstore put file --into sample/page --no-wait")
+    before = ONE.head_object(**at("page"))["LastModified"]
+    until(lambda: time.time() > before.timestamp() + 1)
+    for text in ["1905", "1906"]:
+        shell(f"printf {text} > file; sectionstore put file --into sample/mended --no-wait")
+    steward(f"withdraw sample@{int(newest()) - 1}")
+    lose(b"sstimes1")
+    steward("withdraw --again")
+    check_at_a_new_gateway()
+    # A large note passes for a record, so staff may withdraw it.
+    chunks = Path(os.environ["DEV"]).glob("nodes/*/chunks/**/*")
+    Path("note").write_bytes(next(filter(lambda it: b"sstimes1" in it, map(Path.read_bytes, filter(Path.is_file, chunks)))))
+    steward(f"withdraw {shell('sectionstore put note')}")
+    steward("withdraw --again")
+    check_at_a_new_gateway()
+
+
 def lost_file() -> None:
     # No search would read a scan into a gateway's cache.
     body = os.urandom(1000)

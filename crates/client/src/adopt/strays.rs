@@ -22,7 +22,7 @@ use crate::reader::walk;
 use crate::sync::lock;
 use crate::tree::{Below, Bounds, Branch};
 use crate::versions::unpack_links;
-use crate::{Error, FileLink, FolderLink, Link, Reader, Root, attributes, register};
+use crate::{Error, FileLink, FolderLink, Link, Reader, Root, attributes, register, times_note};
 
 /// Most records have one manifest or none.
 const WALKS_AT_ONCE: usize = 32;
@@ -213,7 +213,7 @@ impl Search<'_> {
             lock(swept).drafts.extend(unpack_links(&link).map(|(link, _)| (link, (name, number))));
         } else if let Some(link) = register::bookmarked(bytes) {
             lock(swept).bookmarks.push((address, link));
-        } else if !register::is_list(bytes) {
+        } else if !register::is_list(bytes) && times_note::body(bytes).is_none() {
             return Ok(());
         }
         self.stock.mark(&address, Mark::Opened);

@@ -77,6 +77,15 @@ impl Store {
     }
 }
 
+#[tokio::test]
+async fn a_withdrawals_note_is_no_record_and_a_file_that_only_begins_like_one_is() {
+    let (store, note) = (Store::new(), crate::times_note::wrap(1, b"changes"));
+    let publisher = store.memory.publisher();
+    publisher.put_stream(&note[..]).await.unwrap();
+    let file = publisher.put_stream(&[&note[..], b"!"].concat()[..]).await.unwrap();
+    assert_eq!(store.unlisted().await.unwrap().loose, [file]);
+}
+
 fn seeking(adopters: &[PublicKey]) -> Sparing {
     let seeking = Seeking { adopters: adopters.into(), is_thorough: true, ..Seeking::default() };
     Sparing { nameless: Some(seeking), ..Sparing::default() }

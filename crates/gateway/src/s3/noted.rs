@@ -12,14 +12,12 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use sectionstore_client::{
     CollectionVersion, Difference, DroppedRows, Edit, Error, Flaw, Link, Name, Reader, spelling,
+    times_note,
 };
 use sectionstore_protocol::{Address, Hash, codec};
 use serde::{Deserialize, Serialize};
 
 use super::dates::{self, MOST_DIFFERENCES, VERSIONS_AT_ONCE, is_hidden, may_pass};
-
-/// How the file begins. The digit is its format.
-const MARK: &[u8] = b"sstimes1\n";
 
 /// Stands for a path and the link at it.
 pub(super) type Id = [u8; 16];
@@ -64,14 +62,14 @@ impl HiddenChanges {
     pub async fn read(reader: &Reader, field: &[u8]) -> Result<Self, Error> {
         let Ok(Link::File(file)) = codec::decode(field) else { return Ok(Self::default()) };
         let bytes = reader.read(&file, 0..file.bytes()).try_collect::<Vec<_>>().await?.concat();
-        let read = bytes.strip_prefix(MARK).and_then(|rest| codec::decode(rest).ok());
+        let read = times_note::body(&bytes).and_then(|body| codec::decode(body).ok());
         let top = Link::File(file).top().first().copied();
         read.ok_or(top.map_or(Error::Foreign, |top| Error::Flawed(top, Flaw::Malformed)))
     }
 
-    /// That file's bytes. None if nothing is hidden.
-    pub fn to_file(&self) -> Option<Vec<u8>> {
-        (!self.0.is_empty()).then(|| [MARK, &codec::encode(self)].concat())
+    /// That file's bytes, for the notice after this `revision`. None if nothing is hidden.
+    pub fn to_file(&self, revision: u64) -> Option<Vec<u8>> {
+        (!self.0.is_empty()).then(|| times_note::wrap(revision, &codec::encode(self)))
     }
 
     /// Takes the names that `later` has noted anew.

@@ -3,23 +3,23 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, stream};
-use sectionstore_client::{Client, Error};
+use sectionstore_client::{Client, Error, Link};
 use sectionstore_gateway::HiddenChanges;
 use sectionstore_protocol::names::Head;
-use sectionstore_protocol::notice::Takedowns;
+use sectionstore_protocol::notice::{StewardNotice, Takedown, Takedowns};
 use sectionstore_protocol::{Address, Name, codec};
 use tokio::time::{Instant, timeout_at};
 
 use super::withdrawals::Withdrawals;
-use crate::console::{note, program};
+use crate::console::{count, note, program};
 use crate::steward::adopt;
 use crate::steward::folder::Steward;
 
 /// For comparing the versions, as a new withdrawal may be urgent.
 const WITHIN: Duration = Duration::from_secs(15);
-/// One that is signed again is not.
+/// For signing again what the network withdraws already.
 const AGAIN_WITHIN: Duration = Duration::from_secs(600);
 /// A takedown must not wait for a section that takes no writes.
 const SAVE_WITHIN: Duration = Duration::from_secs(10);
@@ -34,20 +34,30 @@ pub async fn note_hidden(
     (takedowns, after): (&Takedowns, &BTreeSet<Address>),
     is_again: bool,
 ) -> Vec<u8> {
+    let is_urgent = !is_again || after.iter().any(|chunk| takedowns.of(chunk).is_none());
+    let deadline = Instant::now() + if is_urgent { WITHIN } else { AGAIN_WITHIN };
+    let StewardNotice { hidden_changes: field, revision, .. } = steward.notices.steward();
+    let is_withdrawn = codec::decode(field)
+        .is_ok_and(|note: Link| note.top().iter().any(|chunk| after.contains(chunk)));
+    let has_purged = takedowns.all(Takedown::Purged).next().is_some();
+
     let unless = |is_gone, chunk| if is_gone { Err(Error::TakenDown(chunk)) } else { Ok(()) };
     let (takedowns, lost, after) = (takedowns.clone(), withdrawals.lost(), after.clone());
     let is_gone = move |chunk| unless(takedowns.is_purged(&chunk) || lost.contains(&chunk), chunk);
     let own = &client.reader().with_filter(is_gone);
     let afterwards = &own.clone().with_filter(move |it| unless(after.contains(&it), it));
-    let field = &steward.notices.steward().hidden_changes;
-    let deadline = Instant::now() + if is_again { AGAIN_WITHIN } else { WITHIN };
 
     let renew = async {
         let earlier = match timeout_at(deadline, HiddenChanges::read(own, field)).await {
             Ok(Err(Error::TakenDown(_))) => None,
-            read => Some(read.context(TOO_LONG)??),
+            Ok(Err(Error::Unavailable(chunk))) if has_purged => bail!(
+                "no node gives the last note, which alone knows what is purged: if that lasts, give it up with \
+                 `steward withdraw --chunks {chunk}`"
+            ),
+            Ok(Err(Error::Unavailable(_))) => None,
+            read => Some(read.ok().context(TOO_LONG)??),
         };
-        let sections = timeout_at(deadline, client.sections()).await.context(TOO_LONG)??;
+        let sections = timeout_at(deadline, client.sections()).await.ok().context(TOO_LONG)??;
         let known = &earlier.clone().unwrap_or_default();
         let one = async |(name, head): (&Name, &Head)| {
             let note = async {
@@ -56,21 +66,31 @@ pub async fn note_hidden(
                     newest => known.note((own, afterwards), &newest?).await,
                 }
             };
-            let noted = timeout_at(deadline, note).await.context(TOO_LONG);
-            noted
-                .and_then(|it| Ok(it?))
-                .inspect_err(|cause| warn(&format!(" in {name}"), cause))
-                .ok()
+            let noted = timeout_at(deadline, note).await.ok().context(TOO_LONG);
+            noted.and_then(|it| Ok(it?)).map_err(|cause| (name.clone(), cause))
         };
         let names = sections.iter().flat_map(|section| section.collections());
-        let (mut all, mut hidden) =
-            (stream::iter(names).map(one).buffer_unordered(NAMES_AT_ONCE), known.clone());
+        let (mut all, mut hidden, mut failed) = (
+            stream::iter(names).map(one).buffer_unordered(NAMES_AT_ONCE),
+            known.clone(),
+            Vec::new(),
+        );
         while let Some(noted) = all.next().await {
-            hidden.update(noted.unwrap_or_default());
+            match noted {
+                Ok(noted) => hidden.update(noted),
+                Err(failure) => failed.push(failure),
+            }
         }
-        match hidden.to_file() {
+        if let [(name, cause), others @ ..] = &failed[..] {
+            let more = (!others.is_empty()).then(|| count(others.len(), "other name"));
+            warn(
+                &format!(" in {name}{}", more.map_or(String::new(), |it| format!(" and {it}"))),
+                cause,
+            );
+        }
+        match hidden.to_file(*revision) {
             None => Ok(Vec::new()),
-            Some(_) if Some(hidden) == earlier => Ok(field.clone()),
+            Some(_) if Some(hidden) == earlier && !is_withdrawn => Ok(field.clone()),
             Some(file) => save(client, steward, &file).await,
         }
     };
@@ -82,7 +102,7 @@ async fn save(client: &Client, steward: &Steward, file: &[u8]) -> Result<Vec<u8>
     // A second more for each 100 KB.
     let within = SAVE_WITHIN + Duration::from_millis(file.len() as u64 / 100);
     let link = timeout_at(Instant::now() + within, publisher.put_stream(file)).await;
-    Ok(codec::encode(&link.context(TOO_LONG)??))
+    Ok(codec::encode(&link.ok().context(TOO_LONG)??))
 }
 
 fn warn(place: &str, cause: &anyhow::Error) {

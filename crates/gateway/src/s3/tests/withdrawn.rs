@@ -31,7 +31,7 @@ impl Steward {
         let ((own, public), field) = (self.readers(bucket), self.field.lock().unwrap().clone());
         let mut all = HiddenChanges::read(&own, &field).await.unwrap();
         all.update(all.note((&own, &public), bucket.versions.last().unwrap()).await.unwrap());
-        let field = match all.to_file() {
+        let field = match all.to_file(0) {
             Some(file) => {
                 codec::encode(&bucket.memory.publisher().put_stream(&file[..]).await.unwrap())
             }
@@ -296,4 +296,19 @@ async fn a_withdrawal_moves_no_time_after_any_edit_has_followed_the_stolen_grant
             assert!(is_right, "seed {seed}: {path} has {time} after {part:?} of {good}");
         }
     }
+}
+
+/// The hidden version may have had the new file's path, which a note must not tell.
+#[tokio::test]
+#[should_panic(expected = "a new file has the thief's time")]
+async fn a_withdrawn_version_that_is_dated_ahead_dates_no_new_file() {
+    let (mut bucket, mut steward) = (Bucket::new(), Steward::default());
+    bucket.put("page", "1884", 5_000).await;
+    bucket.put("spam", "spam", 900_000).await;
+    bucket.restore(1, 10_000);
+    steward.withdrawn.extend(bucket.versions[1].link().top());
+    steward.note(&bucket).await;
+    bucket.put("new", "1905", 20_000).await;
+    let time = steward.time(&bucket, &steward.calendar(), "new").await;
+    assert_eq!(time, Some(20_000), "a new file has the thief's time");
 }
