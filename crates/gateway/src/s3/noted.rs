@@ -34,6 +34,8 @@ struct Note {
     steps: BTreeMap<Address, Step>,
     /// The folders on the way to the changed paths.
     above: BTreeSet<Id>,
+    /// The last note from before a withdrawn folder came to stand for purged changes in it. An undo needs those again.
+    finer: Option<Box<Note>>,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -85,11 +87,22 @@ impl HiddenChanges {
         (steward, afterwards): (&Reader, &Reader),
         newest: &CollectionVersion,
     ) -> Result<Self, Error> {
-        let mut note =
-            Note { by: newest.address(), steps: BTreeMap::new(), above: BTreeSet::new() };
+        let mut note = Note {
+            by: newest.address(),
+            steps: BTreeMap::new(),
+            above: BTreeSet::new(),
+            finer: None,
+        };
         // It keeps the pages that many paths share.
         let tree = &Edit::new(afterwards, Some(newest.link()));
-        let mut earlier = for_good(self.replay(steward, newest.name()).await)?.unwrap_or_default();
+        let (last, mut earlier) = (self.0.get(newest.name()), HashMap::new());
+        let mut finest = None;
+        for it in last.into_iter().chain(last.and_then(|it| it.finer.as_deref())) {
+            if let Some(steps) = for_good(it.replay(steward).await)? {
+                earlier.extend(steps);
+                finest = Some(it);
+            }
+        }
         let compare = |(before, version): dates::Step| async move {
             let by = |reader| dates::changes(reader, before.as_ref(), &version, MOST_DIFFERENCES);
             let own = if is_hidden(&passing(by(afterwards).await)?) {
@@ -107,10 +120,14 @@ impl HiddenChanges {
             let step = match (is_hidden(&own), own, earlier.remove(&version)) {
                 (false, Ok((changes, rows)), _) => {
                     dropped.extend((!rows.is_empty()).then_some((version, rows)));
-                    Step { changed: note.ids(tree, changes).await?, ..Step::default() }
+                    Step { changed: note.ids(tree, changes).await?.0, ..Step::default() }
                 }
                 (.., Some(Noted { changes, dropped, .. })) => {
-                    Step { changed: note.ids(tree, changes).await?, dropped }
+                    let (changed, is_coarse) = note.ids(tree, changes).await?;
+                    if is_coarse && note.finer.is_none() {
+                        note.finer = finest.map(|it| Box::new(Note { finer: None, ..it.clone() }));
+                    }
+                    Step { changed, dropped }
                 }
                 _ => continue,
             };
@@ -127,18 +144,7 @@ impl HiddenChanges {
         name: &Name,
     ) -> Result<HashMap<Address, Noted>, Error> {
         let Some(note) = self.0.get(name) else { return Ok(HashMap::new()) };
-        let version = reader.version(note.by).await?;
-        let found = note.paths(reader, version.link()).await?;
-        let change = |(id, (time, is_removed)): (&Id, &(Option<u64>, bool))| {
-            let (path, link) = found.get(id)?.clone();
-            let new = (!is_removed).then(|| link.clone());
-            Some((Difference { path, old: Some(link), new }, *time))
-        };
-        let step = |(address, Step { changed, dropped }): (&Address, &Step)| {
-            let changes = changed.iter().filter_map(change).collect();
-            (*address, Noted { by: version.number(), changes, dropped: dropped.clone() })
-        };
-        Ok(note.steps.iter().map(step).collect())
+        note.replay(reader).await
     }
 }
 
@@ -156,13 +162,29 @@ fn for_good<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
 }
 
 impl Note {
-    /// The ids of those `changes` whose paths are in `tree`. A folder that is hidden there stands for all in it.
+    async fn replay(&self, reader: &Reader) -> Result<HashMap<Address, Noted>, Error> {
+        let version = reader.version(self.by).await?;
+        let found = self.paths(reader, version.link()).await?;
+        let change = |(id, (time, is_removed)): (&Id, &(Option<u64>, bool))| {
+            let (path, link) = found.get(id)?.clone();
+            let new = (!is_removed).then(|| link.clone());
+            Some((Difference { path, old: Some(link), new }, *time))
+        };
+        let step = |(address, Step { changed, dropped }): (&Address, &Step)| {
+            let changes = changed.iter().filter_map(change).collect();
+            (*address, Noted { by: version.number(), changes, dropped: dropped.clone() })
+        };
+        Ok(self.steps.iter().map(step).collect())
+    }
+
+    /// The ids of those `changes` whose paths are in `tree`. A folder that is hidden there stands for all in it,
+    /// and this also says whether one does.
     async fn ids(
         &mut self,
         tree: &Edit,
         changes: Vec<(Difference, Option<u64>)>,
-    ) -> Result<BTreeMap<Id, (Option<u64>, bool)>, Error> {
-        let mut ids = BTreeMap::new();
+    ) -> Result<(BTreeMap<Id, (Option<u64>, bool)>, bool), Error> {
+        let (mut ids, mut is_coarse) = (BTreeMap::new(), false);
         'changes: for (Difference { path, new, .. }, time) in changes {
             let (mut way, mut is_removed) = (Vec::new(), new.is_none());
             for at in dates::way_to(&path) {
@@ -170,7 +192,7 @@ impl Note {
                     Some(Some(link)) => way.push(id(at, &link)),
                     Some(None) => continue 'changes,
                     None => {
-                        is_removed = false;
+                        (is_removed, is_coarse) = (false, true);
                         break;
                     }
                 }
@@ -181,7 +203,7 @@ impl Note {
             *noted = (noted.0.max(time), noted.1 && is_removed);
             self.above.extend(way);
         }
-        Ok(ids)
+        Ok((ids, is_coarse))
     }
 
     /// Gives each step the times in its `dropped` rows. A row is found only by its path, so this lists all under `top`.

@@ -68,7 +68,7 @@ async fn chunks(bucket: &Bucket, version: &CollectionVersion) -> BTreeSet<Addres
 async fn no_run_of_edits_withdrawals_purges_and_undos_moves_a_time() {
     const PATHS: [&str; 7] = ["a", "b/c", "b/d/e", "b/d/f", "g/h", "g/spam", "i"];
     let mut hidden_in_all = 0;
-    for seed in 0..300 {
+    for seed in 0..500 {
         let (mut bucket, mut dice) = (Bucket::new(), fastrand::Rng::with_seed(seed));
         let (reader, mut steward) = (bucket.memory.reader(), Steward::default());
         let running = steward.calendar();
@@ -92,7 +92,18 @@ async fn no_run_of_edits_withdrawals_purges_and_undos_moves_a_time() {
                     steward.withdrawn.extend(all.difference(&spared));
                     steward.note(&bucket).await;
                 }
-                7 => steward.purged.append(&mut steward.withdrawn),
+                7 => {
+                    steward.purged.append(&mut steward.withdrawn);
+                    // A folder or the whole name is withdrawn for a while.
+                    if let Some(folder) = bucket.at(["", "b", "b/d"][seed as usize % 3]).await
+                        && seed >= 300
+                    {
+                        for withdrawn in [folder.top(), folder.top(), &[]] {
+                            steward.withdrawn = withdrawn.iter().copied().collect();
+                            steward.note(&bucket).await;
+                        }
+                    }
+                }
                 8 if dice.bool() => {
                     steward.withdrawn.clear();
                     steward.note(&bucket).await;
@@ -118,7 +129,7 @@ async fn no_run_of_edits_withdrawals_purges_and_undos_moves_a_time() {
             }
         }
     }
-    assert!(hidden_in_all > 3000, "{hidden_in_all}");
+    assert!(hidden_in_all > 5000, "{hidden_in_all}");
 }
 
 #[tokio::test]
