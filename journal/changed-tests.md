@@ -1000,4 +1000,4 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | The scenarios, plants and model for collected votes | They went with [that code](collector.md#why-votes-go-to-all-again). The half of `collectors_cannot_make_an_elder_look_silent` that withholds proposals is now an expected failure, as [0.5.0's rules fail it too](bugs/proposers-frame-an-elder.md). None was in a release. | An independent reading: **laxer in one point, and rightly so otherwise.** Withheld proposals were survived at one seed, and may now unseat an elder. That is listed as an open bug; that 0.5.0's rules fail too was not run again. For old disks it is stricter: the model allows no contradiction and no fork while one elder answers truly, and the new scenario hides a vote at five elders. The other scenarios and the three plants tested code that has gone, but the new scenario has no plant. The count of pairs now covers only reports, and demands over 800 of protocol 5, not all 903. |
 | `endless_new_keys_replace_the_endpoint_and_no_call_fails` | The member whose dials count the endpoints [could miss some](chance-failures.md#two-on-a-busy-machine-before-060). Each new key now waits for the member's next answer. The keys and the reads are the same, and it demands three replacements and not two. | as strict, by an independent reading: every call must still succeed, through one more replacement. Two replacements during one dial happened only by chance. |
 | `a_copy_of_the_stock_has_no_volunteers_key_…` | Its node could [take a seat before the test saw it as an adult](chance-failures.md#a-node-that-is-an-adult-for-a-fifth-of-a-second). An elder now counts as an adult, which it is. | As strict, by an independent reading. Only a promoted member has a seat, so the node must still have taken the address. A joiner or newcomer still does not count, and the later demands are the same. |
-| `known-bugs/s3/time-goes-forward.py`, and the two seeded tests of edits' notes | [The bug is fixed](bugs/time-goes-forward.md#the-fix-the-notice-names-the-note), and the script's case is part of `mistakes` in `s3_faults.py`. The seeded tests keep their seeds, histories and demands in `s3/tests/withdrawn.rs`, where the steward now writes the note. | Not yet read by anyone else. |
+| `known-bugs/s3/time-goes-forward.py`, and the two seeded tests of edits' notes | [The bug is fixed](bugs/time-goes-forward.md#the-fix-the-notice-names-the-note), and the script's case is part of `mistakes` in `s3_faults.py`. The seeded tests keep their seeds, histories and demands in `s3/tests/withdrawn.rs`, where the steward now writes the note. | As strict, by an independent reading. The two seeded tests differ only in who writes the note. `mistakes` has the script's theft, its cure through S3 and both demands, though at a new gateway and not a running one, which the new seeded test covers. None has a new file after a fast clock's version, and [that fails](bugs/time-goes-forward.md#an-independent-test). |

@@ -1,6 +1,6 @@
 # A withdrawn version moves files' times forward
 
-**Fixed in 0.6.0:** each withdrawal notes what it hides, and its notice names the note. See [the fix](#the-fix-the-notice-names-the-note), which has replaced the edits' notes below. An independent test of S3 found it in 0.4.0.
+**Fixed in 0.6.0 for right clocks, and [open](#an-independent-test) for a version that is dated ahead:** each withdrawal notes what it hides, and its notice names the note. See [the fix](#the-fix-the-notice-names-the-note), which has replaced the edits' notes below. An independent test of S3 found it in 0.4.0.
 
 **How it showed.** After `restore` and `withdraw --written-by`, an untouched file had the time of the `restore`. `aws s3 sync` passed over a correction that had been made before.
 
@@ -93,3 +93,18 @@ So the edits' notes went, with their guess at who is a thief, and their limits o
 The seeded test plays 300 histories of `put`, `rm`, S3, `restore`, withdrawals, purges and undos. After each step, a running and a new gateway must give exactly the times of one from which nothing is hidden. `mistakes` in `s3_faults.py` runs the trial's two failed rows on real processes.
 
 **What is left.** A withdrawal must not wait for a section without a quorum. If it cannot compare or save in time, it warns, and times are late until `withdraw --again`. Gateways then mend them without a restart. Nobody can compare what 0.5.0 has purged, and gateways of 0.5.0 pass the note over.
+
+## An independent test
+
+**A clock that is ahead keeps the bug open.** The note leaves out the paths that are gone, so as not to tell their names. So a gateway must assume that any new path was among them, and dates it after the hidden versions. The edits' notes did the same.
+On real processes, a thief's clock was a year ahead. After the guide's steps, a new gateway dated a new file a year ahead, and one that had run throughout did not. The next note gives a file from `put` its true time, so the time goes back. One from S3 keeps the later time in its row.
+The seeded test has only right clocks. We ran it with 600 seeds, two thirds of them with a fifth of the edits dated ahead. 167 had a time that was too late, 26 one that was too early, and in 49 new bytes had no later time than earlier ones, where the model's had.
+A noted addition is also replayed as a replacement, and so takes the time of a folder that a fast clock has made.
+
+| way out | why it is not built |
+|---|---|
+| Assume nothing of new paths | A forged file that staff remove and save again would be older than the forgery. |
+| Note a hash of each path that is gone | Anyone could confirm a guess at a withdrawn name. |
+| Assume it only in folders that have lost a path | It narrows the bug, and a thief's file at the top defeats it. |
+
+[What else the test found](../checks/0.6.0-t-times.md) is mended.
