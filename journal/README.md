@@ -39,6 +39,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [checks/0.6.0-seals.md](checks/0.6.0-seals.md) | An independent test of sealed notices, under kills, rivals and a thief, and beside 0.5.0. |
 | [checks/0.6.0-keys-faults.md](checks/0.6.0-keys-faults.md) | An independent test of the steward's commands under kills and full disks, of a large re-founding, and of the upgrade's steps. |
 | [checks/0.6.0-late-mends.md](checks/0.6.0-late-mends.md) | An independent reading of the late mends that had no tester. Nothing was run. |
+| [checks/0.6.0-t-times.md](checks/0.6.0-t-times.md) | An independent test of the note that keeps S3's times when versions are withdrawn. |
 | [last-check-0.5.0.md](last-check-0.5.0.md) | The last check of 0.5.0: scenarios, storms, the upgrade and the fixes' cost. |
 | [scripts-on-0.5.0.md](scripts-on-0.5.0.md) | The verdict of each script of 0.4.0's bugs. |
 | [release-check.md](release-check.md) | The outside check of 0.4.0: each run and its verdict. |
