@@ -24,7 +24,7 @@ It is of [the fix](../bugs/time-goes-forward.md#the-fix-the-notice-names-the-not
 
 ## What held
 
-Withdrawals of versions, a folder, a name and `--written-by`, their undos, and a purge. Seven kills of `withdraw`. `--again --overrule` in an older copy. `audit` and `get --mirror`. The note had no withdrawn name.
+Withdrawals of versions, a folder, a name and `--written-by`, their undos, a purge and its undo. Seven kills of `withdraw`. `--again --overrule` in an older copy. `audit` and `get --mirror`. The note had no withdrawn name.
 Nodes of 0.5.0 passed the longer notice on, its programs read and audited, and `--again` noted its withdrawals. Without a quorum, the withdrawal was delivered with a warning, and `--again` mended the times later.
 
 | `withdraw` on loopback, on a busy machine | before the fix | with it |
@@ -33,4 +33,4 @@ Nodes of 0.5.0 passed the longer notice on, its programs read and audited, and `
 | The same, once a version that changed 30,000 files is hidden, one run | 3.0 s | 4.0 s |
 | Four of seven nodes paused, one run | 94 s | 101 s |
 
-**Not tried:** real round trips, as this kernel has no netem; thousands of versions in one name; the undo of a purge; a ticket that has the longer notice.
+**Not tried:** real round trips, as this kernel has no netem; thousands of versions in one name; a ticket that has the longer notice.
