@@ -12,14 +12,12 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use sectionstore_client::{
     CollectionVersion, Difference, DroppedRows, Edit, Error, Flaw, Link, Name, Reader, spelling,
+    times_note,
 };
 use sectionstore_protocol::{Address, Hash, codec};
 use serde::{Deserialize, Serialize};
 
 use super::dates::{self, MOST_DIFFERENCES, VERSIONS_AT_ONCE, is_hidden, may_pass};
-
-/// How the file begins. The digit is its format.
-const MARK: &[u8] = b"sstimes1\n";
 
 /// Stands for a path and the link at it.
 pub(super) type Id = [u8; 16];
@@ -36,6 +34,8 @@ struct Note {
     steps: BTreeMap<Address, Step>,
     /// The folders on the way to the changed paths.
     above: BTreeSet<Id>,
+    /// The last note from before a withdrawn folder came to stand for purged changes in it. An undo needs those again.
+    finer: Option<Box<Note>>,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -64,14 +64,14 @@ impl HiddenChanges {
     pub async fn read(reader: &Reader, field: &[u8]) -> Result<Self, Error> {
         let Ok(Link::File(file)) = codec::decode(field) else { return Ok(Self::default()) };
         let bytes = reader.read(&file, 0..file.bytes()).try_collect::<Vec<_>>().await?.concat();
-        let read = bytes.strip_prefix(MARK).and_then(|rest| codec::decode(rest).ok());
+        let read = times_note::body(&bytes).and_then(|body| codec::decode(body).ok());
         let top = Link::File(file).top().first().copied();
         read.ok_or(top.map_or(Error::Foreign, |top| Error::Flawed(top, Flaw::Malformed)))
     }
 
-    /// That file's bytes. None if nothing is hidden.
-    pub fn to_file(&self) -> Option<Vec<u8>> {
-        (!self.0.is_empty()).then(|| [MARK, &codec::encode(self)].concat())
+    /// That file's bytes, for the notice after this `revision`. None if nothing is hidden.
+    pub fn to_file(&self, revision: u64) -> Option<Vec<u8>> {
+        (!self.0.is_empty()).then(|| times_note::wrap(revision, &codec::encode(self)))
     }
 
     /// Takes the names that `later` has noted anew.
@@ -87,11 +87,22 @@ impl HiddenChanges {
         (steward, afterwards): (&Reader, &Reader),
         newest: &CollectionVersion,
     ) -> Result<Self, Error> {
-        let mut note =
-            Note { by: newest.address(), steps: BTreeMap::new(), above: BTreeSet::new() };
+        let mut note = Note {
+            by: newest.address(),
+            steps: BTreeMap::new(),
+            above: BTreeSet::new(),
+            finer: None,
+        };
         // It keeps the pages that many paths share.
         let tree = &Edit::new(afterwards, Some(newest.link()));
-        let mut earlier = for_good(self.replay(steward, newest.name()).await)?.unwrap_or_default();
+        let (last, mut earlier) = (self.0.get(newest.name()), HashMap::new());
+        let mut finest = None;
+        for it in last.into_iter().chain(last.and_then(|it| it.finer.as_deref())) {
+            if let Some(steps) = for_good(it.replay(steward).await)? {
+                earlier.extend(steps);
+                finest = Some(it);
+            }
+        }
         let compare = |(before, version): dates::Step| async move {
             let by = |reader| dates::changes(reader, before.as_ref(), &version, MOST_DIFFERENCES);
             let own = if is_hidden(&passing(by(afterwards).await)?) {
@@ -109,10 +120,14 @@ impl HiddenChanges {
             let step = match (is_hidden(&own), own, earlier.remove(&version)) {
                 (false, Ok((changes, rows)), _) => {
                     dropped.extend((!rows.is_empty()).then_some((version, rows)));
-                    Step { changed: note.ids(tree, changes).await?, ..Step::default() }
+                    Step { changed: note.ids(tree, changes).await?.0, ..Step::default() }
                 }
                 (.., Some(Noted { changes, dropped, .. })) => {
-                    Step { changed: note.ids(tree, changes).await?, dropped }
+                    let (changed, is_coarse) = note.ids(tree, changes).await?;
+                    if is_coarse && note.finer.is_none() {
+                        note.finer = finest.map(|it| Box::new(Note { finer: None, ..it.clone() }));
+                    }
+                    Step { changed, dropped }
                 }
                 _ => continue,
             };
@@ -129,18 +144,7 @@ impl HiddenChanges {
         name: &Name,
     ) -> Result<HashMap<Address, Noted>, Error> {
         let Some(note) = self.0.get(name) else { return Ok(HashMap::new()) };
-        let version = reader.version(note.by).await?;
-        let found = note.paths(reader, version.link()).await?;
-        let change = |(id, (time, is_removed)): (&Id, &(Option<u64>, bool))| {
-            let (path, link) = found.get(id)?.clone();
-            let new = (!is_removed).then(|| link.clone());
-            Some((Difference { path, old: Some(link), new }, *time))
-        };
-        let step = |(address, Step { changed, dropped }): (&Address, &Step)| {
-            let changes = changed.iter().filter_map(change).collect();
-            (*address, Noted { by: version.number(), changes, dropped: dropped.clone() })
-        };
-        Ok(note.steps.iter().map(step).collect())
+        note.replay(reader).await
     }
 }
 
@@ -158,13 +162,29 @@ fn for_good<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
 }
 
 impl Note {
-    /// The ids of those `changes` whose paths are in `tree`. A folder that is hidden there stands for all in it.
+    async fn replay(&self, reader: &Reader) -> Result<HashMap<Address, Noted>, Error> {
+        let version = reader.version(self.by).await?;
+        let found = self.paths(reader, version.link()).await?;
+        let change = |(id, (time, is_removed)): (&Id, &(Option<u64>, bool))| {
+            let (path, link) = found.get(id)?.clone();
+            let new = (!is_removed).then(|| link.clone());
+            Some((Difference { path, old: Some(link), new }, *time))
+        };
+        let step = |(address, Step { changed, dropped }): (&Address, &Step)| {
+            let changes = changed.iter().filter_map(change).collect();
+            (*address, Noted { by: version.number(), changes, dropped: dropped.clone() })
+        };
+        Ok(self.steps.iter().map(step).collect())
+    }
+
+    /// The ids of those `changes` whose paths are in `tree`. A folder that is hidden there stands for all in it,
+    /// and this also says whether one does.
     async fn ids(
         &mut self,
         tree: &Edit,
         changes: Vec<(Difference, Option<u64>)>,
-    ) -> Result<BTreeMap<Id, (Option<u64>, bool)>, Error> {
-        let mut ids = BTreeMap::new();
+    ) -> Result<(BTreeMap<Id, (Option<u64>, bool)>, bool), Error> {
+        let (mut ids, mut is_coarse) = (BTreeMap::new(), false);
         'changes: for (Difference { path, new, .. }, time) in changes {
             let (mut way, mut is_removed) = (Vec::new(), new.is_none());
             for at in dates::way_to(&path) {
@@ -172,7 +192,7 @@ impl Note {
                     Some(Some(link)) => way.push(id(at, &link)),
                     Some(None) => continue 'changes,
                     None => {
-                        is_removed = false;
+                        (is_removed, is_coarse) = (false, true);
                         break;
                     }
                 }
@@ -183,7 +203,7 @@ impl Note {
             *noted = (noted.0.max(time), noted.1 && is_removed);
             self.above.extend(way);
         }
-        Ok(ids)
+        Ok((ids, is_coarse))
     }
 
     /// Gives each step the times in its `dropped` rows. A row is found only by its path, so this lists all under `top`.

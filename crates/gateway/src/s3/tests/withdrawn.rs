@@ -31,7 +31,7 @@ impl Steward {
         let ((own, public), field) = (self.readers(bucket), self.field.lock().unwrap().clone());
         let mut all = HiddenChanges::read(&own, &field).await.unwrap();
         all.update(all.note((&own, &public), bucket.versions.last().unwrap()).await.unwrap());
-        let field = match all.to_file() {
+        let field = match all.to_file(0) {
             Some(file) => {
                 codec::encode(&bucket.memory.publisher().put_stream(&file[..]).await.unwrap())
             }
@@ -68,7 +68,7 @@ async fn chunks(bucket: &Bucket, version: &CollectionVersion) -> BTreeSet<Addres
 async fn no_run_of_edits_withdrawals_purges_and_undos_moves_a_time() {
     const PATHS: [&str; 7] = ["a", "b/c", "b/d/e", "b/d/f", "g/h", "g/spam", "i"];
     let mut hidden_in_all = 0;
-    for seed in 0..300 {
+    for seed in 0..500 {
         let (mut bucket, mut dice) = (Bucket::new(), fastrand::Rng::with_seed(seed));
         let (reader, mut steward) = (bucket.memory.reader(), Steward::default());
         let running = steward.calendar();
@@ -92,7 +92,18 @@ async fn no_run_of_edits_withdrawals_purges_and_undos_moves_a_time() {
                     steward.withdrawn.extend(all.difference(&spared));
                     steward.note(&bucket).await;
                 }
-                7 => steward.purged.append(&mut steward.withdrawn),
+                7 => {
+                    steward.purged.append(&mut steward.withdrawn);
+                    // A folder or the whole name is withdrawn for a while.
+                    if let Some(folder) = bucket.at(["", "b", "b/d"][seed as usize % 3]).await
+                        && seed >= 300
+                    {
+                        for withdrawn in [folder.top(), folder.top(), &[]] {
+                            steward.withdrawn = withdrawn.iter().copied().collect();
+                            steward.note(&bucket).await;
+                        }
+                    }
+                }
                 8 if dice.bool() => {
                     steward.withdrawn.clear();
                     steward.note(&bucket).await;
@@ -118,7 +129,7 @@ async fn no_run_of_edits_withdrawals_purges_and_undos_moves_a_time() {
             }
         }
     }
-    assert!(hidden_in_all > 3000, "{hidden_in_all}");
+    assert!(hidden_in_all > 5000, "{hidden_in_all}");
 }
 
 #[tokio::test]
@@ -296,4 +307,19 @@ async fn a_withdrawal_moves_no_time_after_any_edit_has_followed_the_stolen_grant
             assert!(is_right, "seed {seed}: {path} has {time} after {part:?} of {good}");
         }
     }
+}
+
+/// The hidden version may have had the new file's path, which a note must not tell.
+#[tokio::test]
+#[should_panic(expected = "a new file has the thief's time")]
+async fn a_withdrawn_version_that_is_dated_ahead_dates_no_new_file() {
+    let (mut bucket, mut steward) = (Bucket::new(), Steward::default());
+    bucket.put("page", "1884", 5_000).await;
+    bucket.put("spam", "spam", 900_000).await;
+    bucket.restore(1, 10_000);
+    steward.withdrawn.extend(bucket.versions[1].link().top());
+    steward.note(&bucket).await;
+    bucket.put("new", "1905", 20_000).await;
+    let time = steward.time(&bucket, &steward.calendar(), "new").await;
+    assert_eq!(time, Some(20_000), "a new file has the thief's time");
 }
