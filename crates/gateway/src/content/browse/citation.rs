@@ -25,10 +25,13 @@ impl PageRequest<'_> {
         let mut words = Vec::from_iter(path.chain(words.iter().map(|it| it.as_str())));
         // A folder may be named as its title.
         words.dedup();
-        let words = words.join(", ");
         html! {
             p #citation {
-                @if !words.is_empty() { (words) ". " }
+                @for (at, part) in words.iter().enumerate() {
+                    // One that runs from right to left must not turn the rest around.
+                    @if part.is_ascii() { (part) } @else { bdi { (part) } }
+                    @if at + 1 < words.len() { ", " } @else { ". " }
+                }
                 @if let Some(version) = self.version { "Version " (version.number()) ". " }
                 a href=(url) { (url) }
                 @if let Some(version) = self.version { " " small { "(" (version.link()) ")" } }
