@@ -1,7 +1,8 @@
 //! Volumes: folders whose `sheets.csv` states their sheets, in order, and the files that are each sheet's forms.
 //!
-//! Pages, search, IIIF, citations and takedowns all ask [`Reader::belonging`]. Where it finds no usable [`Table`],
-//! they go by the guesses of [`forms`](crate::forms). A volume's title is in its [`About`].
+//! Pages, search, IIIF, citations and takedowns all ask [`Reader::belonging`]. Where it finds no [`Table`],
+//! they go by the guesses of [`forms`](crate::forms). Readers get those too for a table that is not [`sound`], but a
+//! takedown follows whatever that states. A volume's title is in its [`About`].
 
 mod about;
 mod table;
@@ -28,11 +29,13 @@ const PAGES_AT_ONCE: usize = 8;
 /// What a kept volume takes for a sheet, and for a file beside its path and addresses.
 const ITEM_BYTES: usize = 192;
 
-/// A table, all of whose files are there.
+/// A table, and what is at its paths.
 #[derive(Debug)]
 pub struct Volume {
     /// Their paths start from the volume's folder, and are spelt as in the table.
     pub sheets: Vec<Sheet>,
+    /// Why readers are not shown these sheets. There may then be more, or they may have more forms.
+    pub fault: Option<BadTable>,
     /// By the canonical spellings of their paths.
     files: HashMap<String, File>,
 }
@@ -40,6 +43,7 @@ pub struct Volume {
 #[derive(Debug, Default)]
 struct File {
     link: Option<FileLink>,
+    is_missing: bool,
     sheets: Vec<usize>,
 }
 
@@ -54,7 +58,13 @@ impl Volume {
         self.files.values().filter_map(|it| Some((it.link.as_ref()?, &*it.sheets)))
     }
 
-    /// The content of a form. None if a folder on the way to it is taken down. The form itself may be, too.
+    /// Whether the table names `path` and there is no such file, as after a takedown and its `rm`.
+    pub fn lacks(&self, path: &str) -> bool {
+        self.files.get(&*spelling::canonical(path)).is_some_and(|it| it.is_missing)
+    }
+
+    /// The content of a form. None if it is missing, or a folder on the way to it is taken down. The form itself may
+    /// be, too.
     pub fn link(&self, path: &str) -> Option<&FileLink> {
         self.files.get(&*spelling::canonical(path))?.link.as_ref()
     }
@@ -62,6 +72,11 @@ impl Volume {
 
 /// A folder's volume, or why its table cannot be used.
 pub type Stated = Result<Arc<Volume>, BadTable>;
+
+/// The volume as readers may be shown it.
+pub fn sound(stated: Stated) -> Stated {
+    stated.and_then(|volume| volume.fault.clone().map_or(Ok(volume), Err))
+}
 
 /// The volume that a file lies in.
 #[derive(Clone, Debug)]
@@ -81,7 +96,7 @@ pub struct Form {
     pub path: String,
     /// Its column.
     pub role: Role,
-    /// None if a folder on the way to it is taken down.
+    /// None if it is missing, or a folder on the way to it is taken down.
     pub link: Option<FileLink>,
     /// How many sheets it holds. A many-paged master holds several.
     pub sheets: usize,
@@ -105,6 +120,12 @@ impl Belonging {
                 sheets: volume.sheets_of(path).len(),
             })
         })
+    }
+
+    /// How many sheets have the file at `path`, which is from the root.
+    pub fn count_at(&self, path: &str) -> usize {
+        let within = path.strip_prefix(&self.path("")).unwrap_or_default();
+        self.volume.as_ref().map_or(0, |it| it.sheets_of(within).len())
     }
 
     /// From the root, for a path from the volume's folder.
@@ -175,13 +196,19 @@ impl Reader {
         let Some(Link::File(table)) = self.find(folder, TABLE).await?.map(|it| it.link) else {
             return Ok(None);
         };
-        if table.bytes() > MOST_BYTES as u64 {
-            return Ok(Some(Err(BadTable::TooLarge)));
-        }
-        let bytes = match self.read(&table, 0..table.bytes()).try_collect::<Vec<_>>().await {
+        let is_too_large = table.bytes() > MOST_BYTES as u64;
+        let end = if is_too_large { table::START_BYTES as u64 } else { table.bytes() };
+        let bytes = match self.read(&table, 0..end).try_collect::<Vec<_>>().await {
             Err(Error::TakenDown(_)) => return Ok(Some(Err(BadTable::TakenDown))),
             read => read?,
         };
+        let start = bytes.iter().flat_map(|it| it.iter().copied()).take(table::START_BYTES);
+        if !Table::is_meant(&Vec::from_iter(start)) {
+            return Ok(None);
+        }
+        if is_too_large {
+            return Ok(Some(Err(BadTable::TooLarge)));
+        }
         let guard = match &self.volumes {
             Some(kept) => match kept.get_value_or_guard_async(&folder).await {
                 Ok(volume) => return Ok(Some(volume)),
@@ -189,20 +216,26 @@ impl Reader {
             },
             None => None,
         };
-        let table = crate::error::blocking(move || Ok(Table::parse(&bytes.concat()))).await?;
+        let table = crate::error::blocking(move || Ok(Table::salvage(&bytes.concat()))).await?;
         let volume = match table {
-            Ok(table) => self.find_files(folder, table).await?,
-            Err(why) => Err(why),
+            (table, Some(why)) if table.sheets.is_empty() => Err(why),
+            (table, fault) => Ok(Arc::new(self.find_files(folder, table, fault).await?)),
         };
         // A takedown may be undone.
-        let is_lasting = volume.iter().all(|it| it.files.values().all(|file| file.link.is_some()));
+        let is_known = |file: &File| file.link.is_some() || file.is_missing;
+        let is_lasting = volume.iter().all(|it| it.files.values().all(is_known));
         if let Some(guard) = guard.filter(|_| is_lasting) {
             guard.insert(volume.clone()).ok();
         }
         Ok(Some(volume))
     }
 
-    async fn find_files(&self, top: FolderLink, Table { sheets }: Table) -> Result<Stated, Error> {
+    async fn find_files(
+        &self,
+        top: FolderLink,
+        Table { sheets }: Table,
+        fault: Option<BadTable>,
+    ) -> Result<Volume, Error> {
         let mut files = HashMap::<String, File>::new();
         let mut folders = BTreeMap::<_, Vec<_>>::new();
         for (at, sheet) in sheets.iter().enumerate() {
@@ -227,14 +260,19 @@ impl Reader {
                 found => found?,
             };
             for (path, link) in found {
-                let Some(Link::File(link)) = link else {
-                    return Ok(Err(BadTable::Missing(path.to_owned())));
-                };
-                files.entry(spelling::canonical(path).into()).or_default().link = Some(link);
+                let file = files.entry(spelling::canonical(path).into()).or_default();
+                match link {
+                    Some(Link::File(link)) => file.link = Some(link),
+                    _ => file.is_missing = true,
+                }
             }
         }
         drop(looks);
-        Ok(Ok(Arc::new(Volume { sheets, files })))
+        let mut volume = Volume { sheets, fault, files };
+        let scans = || volume.sheets.iter().filter_map(Sheet::scan);
+        let first = scans().next().filter(|_| scans().all(|it| volume.lacks(it)));
+        volume.fault = volume.fault.clone().or(first.map(|it| BadTable::Missing(it.into())));
+        Ok(volume)
     }
 
     /// The links of the `names` in `folder`, each with the path that comes with its name. Those on a page that is
@@ -247,7 +285,9 @@ impl Reader {
     ) -> Result<Vec<(&'a str, Option<Link>)>, Error> {
         let folder = match self.resolve(&Link::Folder(top), folder).await {
             Ok(Link::Folder(folder)) => folder,
-            Ok(Link::File(_)) | Err(Error::NoSuchPath(_)) => return Ok(vec![(names[0].1, None)]),
+            Ok(Link::File(_)) | Err(Error::NoSuchPath(_)) => {
+                return Ok(names.iter().map(|it| (it.1, None)).collect());
+            }
             Err(cause) => return Err(cause),
         };
         let find_each = async |names: &[(&str, &'a str)]| {

@@ -21,6 +21,10 @@ pub const MOST_FORMS: usize = 16;
 const MOST_LABEL_CHARS: usize = 500;
 /// The limit of common systems.
 const MOST_PATH_BYTES: usize = 4096;
+/// So much of a file shows whether it is meant as a table.
+pub(super) const START_BYTES: usize = 4096;
+/// Each takes a pass over the text to find its line.
+const MOST_OPEN_QUOTES: usize = 100;
 const COLUMNS: [&str; 5] = ["label", "image", "thumbnail", "master", "text"];
 
 /// What a file is to its sheet.
@@ -63,6 +67,11 @@ impl Sheet {
         let named = named.into_iter().filter_map(|(role, path)| Some((role, path.as_deref()?)));
         named.chain(self.others.iter().map(|path| (Role::Other, &**path)))
     }
+
+    /// The file without which there is no such sheet: its image, or else its master.
+    pub fn scan(&self) -> Option<&str> {
+        self.image.as_deref().or(self.master.as_deref())
+    }
 }
 
 /// Why a table cannot be used. Each message can follow "sheets.csv cannot be used, as".
@@ -79,7 +88,7 @@ pub enum BadTable {
     Quote(#[from] OpenQuote),
     #[error("line {line} {why}")]
     Row { line: usize, why: String },
-    #[error("it names {0:?}, and there is no such file")]
+    #[error("none of its scans is there, such as {0:?}")]
     Missing(String),
     #[error("it has been taken down")]
     TakenDown,
@@ -93,39 +102,28 @@ pub struct Table {
 }
 
 impl Table {
+    /// Whether a file that starts so is meant as one. An archive may have its own table with that name, as of maps.
+    pub fn is_meant(start: &[u8]) -> bool {
+        let text = text::from_bytes(&start[..start.len().min(START_BYTES)]).0;
+        // A heading above the columns' names is a slip, of which its author must hear.
+        text::lines(&text).take(3).any(|(_, line)| delimiter(line).0 >= 2)
+    }
+
     /// Reads it however a spreadsheet has saved it. This does not look whether the files are there.
     pub fn parse(bytes: &[u8]) -> Result<Self, BadTable> {
-        if bytes.len() > MOST_BYTES {
-            return Err(BadTable::TooLarge);
+        match Self::salvage(bytes) {
+            (table, None) => Ok(table),
+            (_, Some(fault)) => Err(fault),
         }
-        let (text, has_errors) = text::from_bytes(bytes);
-        if let Some(at) = text.find(text::UNDECODED).filter(|_| has_errors) {
-            let line = text::line_at(&text, at);
-            return Err(BadTable::Row { line, why: text::NOT_UTF8.into() });
+    }
+
+    /// All the sound cells, and the first fault. After a fault, a sheet may have no file.
+    pub(super) fn salvage(bytes: &[u8]) -> (Self, Option<BadTable>) {
+        let (mut sheets, mut fault) = (Vec::new(), None);
+        if let Err(last) = read(bytes, &mut sheets, &mut fault) {
+            fault.get_or_insert(last);
         }
-        let first = text::lines(&text).next().unwrap_or_default().1;
-        let known = |by: &u8| {
-            let names = first.split(char::from(*by)).map(|it| heading(it.trim_matches('"')));
-            names.filter(|it| COLUMNS.contains(&&**it)).count()
-        };
-        let delimiter = b"\t;,".iter().copied().max_by_key(known).unwrap_or(b',');
-        let mut rows = spreadsheet::rows(&text, delimiter, true);
-        let header = Vec::from_iter(rows.next().ok_or(BadTable::Empty)??.cells().map(heading));
-        // A misspelt column must not pass for an unknown one, or a takedown would miss its files.
-        let is_amiss = |name: &&str| header.iter().filter(|it| it == name).count() != 1;
-        if let Some(name) = COLUMNS.into_iter().find(is_amiss) {
-            return Err(BadTable::Column(name));
-        }
-        let mut sheets = Vec::new();
-        for row in rows {
-            let row = row?;
-            if sheets.len() == MOST_SHEETS {
-                return Err(BadTable::TooLarge);
-            }
-            let sheet = sheet(&header, row.cells());
-            sheets.push(sheet.map_err(|why| BadTable::Row { line: row.line(), why })?);
-        }
-        if sheets.is_empty() { Err(BadTable::Empty) } else { Ok(Self { sheets }) }
+        (Self { sheets }, fault)
     }
 
     /// What [`Self::parse`] reads back as this table, but that line breaks in labels become spaces.
@@ -163,29 +161,91 @@ fn heading(cell: &str) -> String {
     cell.trim_matches(text::is_blank).to_ascii_lowercase()
 }
 
-/// An error is the end of a sentence that begins with the line.
-fn sheet<'a>(header: &[String], cells: impl Iterator<Item = &'a str>) -> Result<Sheet, String> {
-    let mut sheet = Sheet::default();
-    for (at, cell) in cells.enumerate().filter(|(_, it)| !it.chars().all(text::is_blank)) {
-        let cell = cell.strip_prefix('\'').filter(|it| needs_guard(it)).unwrap_or(cell);
-        let column = header.get(at).ok_or("has more cells than the first line")?;
-        match &**column {
+/// How many of the columns the `line` names, and what then parts its cells.
+fn delimiter(line: &str) -> (usize, u8) {
+    let known = |by: u8| {
+        let names = line.split(char::from(by)).map(|it| heading(it.trim_matches('"')));
+        (names.filter(|it| COLUMNS.contains(&&**it)).count(), by)
+    };
+    b"\t;,".map(known).into_iter().max_by_key(|it| it.0).expect("there are three")
+}
+
+/// It goes on past a `fault` where it can, and notes only the first.
+fn read(
+    bytes: &[u8],
+    sheets: &mut Vec<Sheet>,
+    fault: &mut Option<BadTable>,
+) -> Result<(), BadTable> {
+    if bytes.len() > MOST_BYTES {
+        return Err(BadTable::TooLarge);
+    }
+    let (text, has_errors) = text::from_bytes(bytes);
+    if let Some(at) = text.find(text::UNDECODED).filter(|_| has_errors) {
+        *fault = Some(BadTable::Row { line: text::line_at(&text, at), why: text::NOT_UTF8.into() });
+    }
+    let first = text::lines(&text).next().unwrap_or_default().1;
+    let mut rows = spreadsheet::rows(&text, delimiter(first).1, true);
+    let header = Vec::from_iter(rows.next().ok_or(BadTable::Empty)??.cells().map(heading));
+    // A misspelt column must not pass for an unknown one, or a takedown would miss its files.
+    let is_amiss = |name: &&str| header.iter().filter(|it| it == name).count() != 1;
+    if let Some(name) = COLUMNS.into_iter().find(is_amiss) {
+        fault.get_or_insert(BadTable::Column(name));
+    }
+    let mut open_quotes = 0;
+    for row in rows {
+        if sheets.len() == MOST_SHEETS || open_quotes == MOST_OPEN_QUOTES {
+            return Err(BadTable::TooLarge);
+        }
+        let mut sheet = Sheet::default();
+        match row.map(|row| (sheet.fill(&header, row.cells()), row)) {
+            Ok((None, _)) => {}
+            Ok((Some(why), row)) => {
+                fault.get_or_insert_with(|| BadTable::Row { line: row.line(), why });
+            }
+            Err(quote) => {
+                open_quotes += 1;
+                fault.get_or_insert(quote.into());
+            }
+        }
+        sheets.push(sheet);
+    }
+    if sheets.is_empty() { Err(BadTable::Empty) } else { Ok(()) }
+}
+
+impl Sheet {
+    /// Takes the sound `cells`. The first fault is the end of a sentence that begins with the line.
+    fn fill<'a>(
+        &mut self,
+        header: &[String],
+        cells: impl Iterator<Item = &'a str>,
+    ) -> Option<String> {
+        let mut fault = None;
+        for (at, cell) in cells.enumerate().filter(|(_, it)| !it.chars().all(text::is_blank)) {
+            let cell = cell.strip_prefix('\'').filter(|it| needs_guard(it)).unwrap_or(cell);
+            fault = fault.or(self.take(header.get(at), cell).err());
+        }
+        fault.or_else(|| self.forms().next().is_none().then(|| NO_FILE.into()))
+    }
+
+    fn take(&mut self, column: Option<&String>, cell: &str) -> Result<(), String> {
+        let is_full = self.forms().count() == MOST_FORMS;
+        let path = || match is_full {
+            true => Err(format!("names over {MOST_FORMS} files")),
+            false => path(cell),
+        };
+        match &**column.ok_or("has more cells than the first line")? {
             "label" if cell.chars().count() > MOST_LABEL_CHARS => {
                 return Err(format!("has a label of over {MOST_LABEL_CHARS} characters"));
             }
-            "label" => sheet.label = cell.into(),
-            "image" => sheet.image = Some(path(cell)?),
-            "thumbnail" => sheet.thumbnail = Some(path(cell)?),
-            "master" => sheet.master = Some(path(cell)?),
-            "text" => sheet.text = Some(path(cell)?),
-            _ if column.starts_with("other") => sheet.others.push(path(cell)?),
+            "label" => self.label = cell.into(),
+            "image" => self.image = Some(path()?),
+            "thumbnail" => self.thumbnail = Some(path()?),
+            "master" => self.master = Some(path()?),
+            "text" => self.text = Some(path()?),
+            column if column.starts_with("other") => self.others.push(path()?),
             _ => {}
         }
-    }
-    match sheet.forms().count() {
-        0 => Err(NO_FILE.into()),
-        1..=MOST_FORMS => Ok(sheet),
-        _ => Err(format!("names over {MOST_FORMS} files")),
+        Ok(())
     }
 }
 

@@ -118,7 +118,7 @@ async fn a_file_belongs_to_the_nearest_table_above_it() {
     assert_eq!(labels("v/tif/all.tif").await, "i ii");
     assert_eq!(labels("v/sheets.csv").await, "");
     let inner = of("v/inner/1.jpg").await.unwrap();
-    assert_eq!(inner.volume.unwrap_err(), BadTable::Missing("gone.jpg".into()));
+    assert_eq!(sound(inner.volume).unwrap_err(), BadTable::Missing("gone.jpg".into()));
     take_down("v/sheets.csv").await;
     assert_eq!(of("v/jpg/a.jpg").await.unwrap().volume.unwrap_err(), BadTable::TakenDown);
 }

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use sectionstore_client::sheets::{BadTable, Belonging, TABLE};
+use sectionstore_client::sheets::{BadTable, Belonging, TABLE, sound};
 use sectionstore_client::{CollectionVersion, Error, Link, Reader};
 
 use crate::deny::{Admitted, DenyList};
@@ -42,9 +42,8 @@ impl Inside {
     pub async fn belonging(&self, path: &str) -> Result<Option<Belonging>, Problem> {
         let Admitted { reader, link, .. } = self.admit("").await?.ok_or(Problem::Denied)?;
         let Some(mut found) = reader.belonging(&link, path).await? else { return Ok(None) };
-        if self.admit(&found.path(TABLE)).await?.is_none() {
-            found.volume = Err(BadTable::TakenDown);
-        }
+        let is_served = self.admit(&found.path(TABLE)).await?.is_some();
+        found.volume = if is_served { sound(found.volume) } else { Err(BadTable::TakenDown) };
         Ok(Some(found))
     }
 }

@@ -323,14 +323,8 @@ impl Feed {
         let chunks = self.reader.chunks(&Link::File(file.clone())).await?.into_iter().collect();
         let bytes = if file.bytes() <= SMALL_BYTES { first } else { start(u64::MAX).await? };
         // Its words are those of its columns and paths, and the labels of sheets that may be taken down.
-        if path.rsplit('/').next() == Some(TABLE) {
-            let table = bytes.clone();
-            if tokio::task::spawn_blocking(move || Table::parse(&table).is_ok())
-                .await
-                .unwrap_or(false)
-            {
-                return Ok(State::Named);
-            }
+        if path.rsplit('/').next() == Some(TABLE) && Table::is_meant(&bytes) {
+            return Ok(State::Named);
         }
         Ok(State::Read { format, bytes, chunks })
     }

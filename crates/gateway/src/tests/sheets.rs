@@ -208,10 +208,10 @@ async fn what_is_withdrawn_or_denied_leaves_every_page_of_a_volume_that_was_cach
 #[tokio::test]
 async fn a_table_that_cannot_be_used_leaves_the_files_and_says_why() {
     for (table, why) in [
-        (format!("{HEADER}1,jpg/<gone>.png"), "&lt;gone&gt;.png&quot;, and there is no such file"),
+        (format!("{HEADER}1,jpg/<gone>.png"), "scans is there, such as &quot;jpg/&lt;gone&gt;"),
         (format!("{HEADER}1,../x.png"), "outside the volume"),
         (format!("{HEADER}\"1,x.png\n"), "line 2 has a quote"),
-        ("\0".repeat(9 * MIB), "over 8 MiB"),
+        (HEADER.to_owned() + &"\0".repeat(9 * MIB), "over 8 MiB"),
     ] {
         let (site, top) = archive(&with(volume(2), "PR-1/sheets.csv", table)).await;
         assert_in_order(&page(&site, &format!("{top}PR-1/")).await, &["Baptisms", why, "jpg/\""]);
@@ -220,6 +220,58 @@ async fn a_table_that_cannot_be_used_leaves_the_files_and_says_why() {
             &[why, "<img"],
         );
     }
+}
+
+#[tokio::test]
+async fn a_volume_keeps_its_other_sheets_when_files_are_removed_and_shows_nothing_of_one_without_its_scan()
+ {
+    let all = ["folio-1r", "Featherstone1", "folio-2r", "t2.png", "Featherstone2"];
+    for (removed, gone) in [
+        (&["all.pdf", "8998.png", "t2.png", "m2.tif", "a2.xml"][..], &all[2..]),
+        (&["8998.png"], &all[2..]),
+        (&["a2.xml"], &all[4..]),
+        (&[".tif"], &[]),
+    ] {
+        let mut files = volume(3);
+        files.retain(|it| !removed.iter().any(|end| it.0.ends_with(end)));
+        let (site, top) = archive(&files).await;
+        let mut pages = site.search(&top, "feather*").await.to_string();
+        for url in ["", "?iiif", "jpg/8999.png?view"] {
+            pages += &page(&site, &format!("{top}PR-1/{url}")).await;
+        }
+        assert_eq!(Vec::from_iter(all.into_iter().filter(|it| !pages.contains(it))), gone);
+        assert_eq!(pages.contains(">Missing<"), gone.len() == 3, "{removed:?}");
+        assert!(!pages.contains("cannot be used"), "{removed:?}");
+        assert_in_order(
+            &page(&site, &format!("{top}PR-1/?files")).await,
+            &["missing is", removed[0]],
+        );
+    }
+}
+
+#[tokio::test]
+async fn an_archives_own_table_with_that_name_is_an_ordinary_file() {
+    let own = "sheet,label,county\n1,XII,Kent\n";
+    let files = with(with(volume(2), "PR-1/jpg/sheets.csv", own), "maps/sheets.csv", own);
+    let (site, top) = archive(&files).await;
+    assert!(!page(&site, &format!("{top}maps/")).await.contains("cannot be used"));
+    assert!(page(&site, &format!("{top}PR-1/jpg/8999.png?view")).await.contains("folio-1r"));
+    assert_eq!(site.paths(&top, "kent").await.len(), 2);
+}
+
+#[tokio::test]
+async fn a_malformed_tables_labels_are_in_no_snippet() {
+    let table = format!("{HEADER}Aldous,jpg/8999.png\n2,../x.png");
+    let (site, top) = archive(&with(volume(1), "PR-1/sheets.csv", table)).await;
+    assert_eq!(site.paths(&top, "aldous").await, [""; 0]);
+}
+
+#[tokio::test]
+async fn a_title_that_runs_from_right_to_left_turns_no_other_part_of_a_citation() {
+    let files = with(volume(1), "PR-1/About.txt", "Title: \u{202e}פנקס\nDate: 1813");
+    let (site, top) = archive(&files).await;
+    let page = page(&site, &format!("{top}PR-1/jpg/8999.png?view")).await;
+    assert_in_order(&page, &["PR-1, <bdi>\u{202e}פנקס</bdi>, 1813, folio-1r. Version 1."]);
 }
 
 #[tokio::test]

@@ -201,18 +201,16 @@ async fn contents(
             match optional(volume::thumbnails(visit, &sheets)).await {
                 Some(markup) => {
                     let is_opening = visit.asked.sheet().is_none_or(|it| it <= ROWS);
-                    let mut scans = sheets
-                        .volume
-                        .sheets
-                        .iter()
-                        .flat_map(|it| it.image.as_ref().or(it.master.as_ref()));
+                    let mut scans = sheets.volume.sheets.iter().filter_map(|it| it.scan());
                     let has_images = scans.any(|it| media::image_rank(it).is_some());
                     return Ok(Contents { markup, is_opening, has_images });
                 }
                 None => (unread, true),
             }
         }
-        Some(Some(Ok(_))) => (html! { p { a href=(here) { "Show the sheets" } } }, true),
+        Some(Some(Ok(it))) => {
+            (html! { p { a href=(here) { "Show the sheets" } } (volume::missing(&it)) }, true)
+        }
         Some(Some(Err(why))) => (unusable(&why), false),
         Some(None) => (html! {}, false),
         None => (unread, false),

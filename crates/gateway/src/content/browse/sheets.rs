@@ -2,13 +2,16 @@
 //!
 //! A thumbnail, a label and a transcript all show something of the scan. So a sheet counts as taken down once its
 //! image is, or a master that is only its own. Any other form that is taken down is just left out.
+//!
+//! A sheet also stays away once its scan is removed. Any other missing file is just left out, as some archives keep
+//! their masters elsewhere.
 
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use sectionstore_client::sheets::{BadTable, Role, TABLE, Volume};
+use sectionstore_client::sheets::{BadTable, Role, TABLE, Volume, sound};
 use sectionstore_client::{FileLink, FolderEntry, FolderLink, Link, Reference, Root, escape};
 
 use super::PageRequest;
@@ -56,7 +59,7 @@ impl PageRequest<'_> {
     ) -> Result<Option<Result<Arc<Volume>, BadTable>>, Problem> {
         let Some(stated) = self.admitted.reader.volume(folder).await? else { return Ok(None) };
         let is_served = self.inside().admit(TABLE).await?.is_some();
-        Ok(Some(if is_served { stated } else { Err(BadTable::TakenDown) }))
+        Ok(Some(if is_served { sound(stated) } else { Err(BadTable::TakenDown) }))
     }
 }
 
@@ -88,6 +91,8 @@ impl Sheets {
                     && folder.serves(&entry).await?
                 {
                     forms.push(Form { role, path, file, is_shared });
+                } else if self.volume.lacks(path) {
+                    is_gone |= sheet.scan() == Some(path);
                 } else {
                     is_gone |= role == Role::Image || role == Role::Master && !is_shared;
                 }
@@ -96,6 +101,12 @@ impl Sheets {
             sheets.push(is_served.then(|| Sheet { number: at + 1, label: &sheet.label, forms }));
         }
         Ok(sheets)
+    }
+
+    /// Whether the sheet `at` this place, which is not shown, has been removed and not just taken down.
+    pub fn is_missing(&self, at: usize) -> bool {
+        let first = self.volume.sheets[at].forms().find(|it| it.0 != Role::Thumbnail);
+        first.is_some_and(|(_, path)| self.volume.lacks(path))
     }
 
     /// The URL of the volume's folder under `root`, with its final slash.

@@ -1,6 +1,7 @@
 //! What a volume's page has in place of a listing: its sheets' thumbnails, in order.
 
 use maud::{Markup, html};
+use sectionstore_client::sheets::{TABLE, Volume};
 
 use super::sheets::{Sheet, Sheets};
 use super::{PageRequest, ROWS, turn};
@@ -55,6 +56,8 @@ pub(super) async fn thumbnails(
                     a href={ (here) (sheet.href()) } {
                         (picture(sheet, &lasting, at >= AT_ONCE)) bdi { (sheet.label()) }
                     }
+                } @else if sheets.is_missing(start + at) {
+                    span .picture { "Missing" }
                 } @else {
                     span .picture { "Taken down" }
                 }
@@ -67,6 +70,14 @@ pub(super) async fn thumbnails(
             }
         }
     })
+}
+
+/// Tells of the files that the table names, and that are not there.
+pub(super) fn missing(volume: &Volume) -> Markup {
+    let mut named = volume.sheets.iter().flat_map(|it| it.forms()).map(|(_, path)| path);
+    html! { @if let Some(first) = named.find(|it| volume.lacks(it)) {
+        p .note { "Not all files that " (TABLE) " names are here. The first that is missing is " bdi { (first) } "." }
+    } }
 }
 
 fn picture(sheet: &Sheet, folder: &str, is_lazy: bool) -> Markup {
