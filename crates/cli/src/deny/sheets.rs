@@ -1,15 +1,19 @@
 //! A denied file's [other forms](crate::other_forms), which become targets of the same denial.
 
 use std::collections::{BTreeSet, HashSet};
+use std::time::Duration;
 
 use sectionstore_client::{Reader, Reference};
 use sectionstore_gateway::Finding;
 use serde_json::Value;
+use tokio::time::{Instant, timeout_at};
 
-use crate::other_forms::{NamedFile, OnlyFile};
+use crate::other_forms::{NamedFile, OnlyFile, argument, wholes};
 
 /// Half of what a denial can hold.
 const MOST_CHUNKS: u64 = 1_000_000;
+/// For the files that may hold whole volumes, which are only named.
+const PATIENCE: Duration = Duration::from_secs(10);
 
 /// What the tables have added to one denial.
 #[derive(Default)]
@@ -30,7 +34,7 @@ impl Sheets {
     ) -> Vec<Self> {
         // The newest come first, as the time for tables may run out.
         let files = findings.iter().enumerate().flat_map(|(nth, it)| {
-            it.has_file_in.iter().rev().map(move |(root, top)| {
+            it.found_in.iter().rev().map(move |(root, top)| {
                 let at = Reference::new(root.clone(), &it.record.path);
                 (nth, NamedFile { at, top: top.clone() })
             })
@@ -39,8 +43,25 @@ impl Sheets {
         let found = flag.find(reader, &files, MOST_CHUNKS * chunk_bytes as u64).await;
         let mut all = Vec::from_iter(findings.iter().map(|_| Self::default()));
         let (mut seen, mut has_warned) = (HashSet::new(), HashSet::new());
+        let (deadline, mut listed) = (Instant::now() + PATIENCE, HashSet::new());
         for ((nth, file), mut found) in owners.into_iter().zip(&files).zip(found) {
             let (finding, sheets) = (&mut findings[nth], &mut all[nth]);
+            let root = &finding.record.root;
+            if let Some((stated, _)) = found.volume()
+                && listed.insert((root.to_string(), stated.folder.clone()))
+            {
+                let listing = timeout_at(deadline, wholes(reader, &file.top, stated)).await;
+                sheets.warnings.extend(match listing {
+                    Ok(Ok(all)) => (!all.is_empty()).then(|| {
+                        let all = all.iter().map(|it| argument(&Reference::new(root.clone(), &it.0)));
+                        format!(
+                            "no row names these, which may hold the whole volume. To deny them, give `deny add`: {}",
+                            Vec::from_iter(all).join(" ")
+                        )
+                    }),
+                    _ => Some(format!("not all of {:?} could be listed, so its PDF may stay public.", stated.folder)),
+                });
+            }
             // Most versions have the same forms.
             found
                 .forms

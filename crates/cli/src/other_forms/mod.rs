@@ -1,27 +1,27 @@
-//! What `steward withdraw` and `deny add` take along with a file: the other forms of its sheet, as its volume's table
-//! states them, and the volume's [`pdfs`].
+//! What `steward withdraw` and `deny add` take along with a file, or a folder within a volume: the other forms of its sheet, as its volume's table
+//! states them.
 //!
 //! A table is any publisher's data. So it can only add files from its own folder, each of which is shown, and whatever
 //! is wrong with it ends in a warning. `journal/sheet-takedowns.md` has the reasons for each rule.
 
-mod pdfs;
+mod wholes;
 
-use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, HashMap, HashSet};
-use std::sync::Arc;
+use std::path::Path;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use sectionstore_client::sheets::{Belonging, Form, Role, Sheet, TABLE};
-use sectionstore_client::{Link, Reader, Reference, spelling};
+use sectionstore_client::sheets::{Belonging, Role, TABLE, Volume};
+use sectionstore_client::{FileLink, Link, Reader, Reference, spelling};
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout_at};
 
-use crate::console::count;
+pub use self::wholes::wholes;
+use crate::console::{count, quoted};
 
 /// A takedown may be urgent, and waits no longer for all its tables.
 const PATIENCE: Duration = Duration::from_secs(30);
-const KEPT_VOLUMES_BYTES: u64 = 64 << 20;
+pub const KEPT_VOLUMES_BYTES: u64 = 64 << 20;
 const FILES_AT_ONCE: usize = 16;
 
 #[derive(Clone, Copy, clap::Args)]
@@ -31,7 +31,7 @@ pub struct OnlyFile {
     pub only_file: bool,
 }
 
-/// A file that a person has named.
+/// A file that a person has named, or a folder, which stands for its files.
 pub struct NamedFile {
     /// As it is shown.
     pub at: Reference,
@@ -51,23 +51,24 @@ pub enum Fate {
     TooLarge,
     /// A folder on the way to it is taken down.
     Hidden,
+    /// It has been removed, or the table has a slip.
+    Missing,
 }
 
 pub struct OtherForm {
     pub at: Reference,
     pub link: Option<Link>,
     pub fate: Fate,
-    /// None for the volume's PDF.
-    role: Option<Role>,
-    /// The other sheets that are in this very file.
+    role: Role,
+    /// The sheets that stay, and are in this very file.
     holds: usize,
 }
 
 /// What a table says of one named file.
 #[derive(Default)]
 pub struct OtherForms {
-    /// Its sheet, in words.
-    sheet: String,
+    /// The places of the sheets that go with it.
+    places: BTreeSet<usize>,
     pub forms: Vec<OtherForm>,
     pub warnings: Vec<String>,
     stated: Option<Belonging>,
@@ -88,18 +89,26 @@ impl OnlyFile {
                 join_all(files.iter().map(|it| OtherForms::look(reader, it, deadline))).await,
             );
         }
-        let sheets = files.iter().zip(&all).filter_map(|(file, it)| {
-            let (stated, place, _) = it.only_sheet()?;
-            Some((file.top.clone(), stated.folder.clone(), place))
-        });
-        let (going, mut counted) = (HashSet::<_>::from_iter(sheets), HashSet::new());
+        // By the volumes' tops and folders.
+        let mut going = HashMap::<_, (&Volume, HashSet<usize>)>::new();
+        for (file, found) in files.iter().zip(&all) {
+            if let Some((stated, volume)) = found.volume() {
+                let key = (&file.top, stated.folder.clone());
+                going.entry(key).or_insert((volume, HashSet::new())).1.extend(&found.places);
+            }
+        }
+        let staying =
+            HashMap::<_, HashSet<_>>::from_iter(going.into_iter().map(|(key, (volume, going))| {
+                let files =
+                    volume.files().filter(|(_, of)| !of.iter().any(|it| going.contains(it)));
+                (key, files.map(|it| it.0.clone()).collect())
+            }));
         let named = HashSet::<_>::from_iter(files.iter().map(|it| it.at.to_string()));
-        let mut pdfs = HashMap::new();
+        let mut counted = HashSet::new();
         for (file, found) in files.iter().zip(&mut all) {
-            found.decide(file, |folder, place| {
-                going.contains(&(file.top.clone(), folder.into(), place))
-            });
-            found.add_pdfs((reader, deadline), file, &mut pdfs).await;
+            if let Some((stated, _)) = found.volume() {
+                found.decide(file, &staying[&(&file.top, stated.folder.clone())]);
+            }
             found.forms.retain(|form| !named.contains(&form.at.to_string()));
             for form in found.forms.iter_mut().filter(|it| it.fate == Fate::Taken) {
                 let new = form.link.as_ref().filter(|it| !counted.contains(*it));
@@ -123,7 +132,7 @@ impl OtherForms {
             Ok(Ok(Some(Belonging { folder, volume: Err(why), .. }))) => {
                 format!("the {TABLE} in {folder:?} cannot be used, as {why}")
             }
-            Ok(Ok(stated)) => return Self { stated, ..Self::default() },
+            Ok(Ok(stated)) => return stated.map(|it| Self::of(it, file)).unwrap_or_default(),
             Ok(Err(cause)) => format!("a {TABLE} could not be looked for or read: {cause}"),
             Err(_) => format!("looking for a {TABLE} took too long"),
         };
@@ -131,90 +140,89 @@ impl OtherForms {
         Self { warnings: vec![warning], ..Self::default() }
     }
 
-    /// A file of many sheets does not say which of them is meant.
-    fn only_sheet(&self) -> Option<(&Belonging, usize, &Sheet)> {
-        let stated = self.stated.as_ref()?;
-        let mut sheets = stated.sheets();
-        let (place, sheet) = sheets.next().filter(|_| sheets.next().is_none())?;
-        Some((stated, place, sheet))
+    fn of(stated: Belonging, file: &NamedFile) -> Self {
+        let (what, named) = (file.at.to_string(), spelling::canonical(&stated.within));
+        let Ok(volume) = &stated.volume else { return Self::default() };
+        // All that is made of a scan shows it. A text or a PDF of many sheets does not say which of them is meant.
+        let is_meant = |(role, path): (Role, &str)| {
+            is_at(path, &named)
+                && (matches!(role, Role::Image | Role::Master) || volume.sheets_of(path).len() == 1)
+        };
+        let places = volume.sheets.iter().enumerate().filter(|it| it.1.forms().any(is_meant));
+        let (places, labels): (BTreeSet<_>, Vec<_>) =
+            places.map(|(at, it)| (at, &it.label)).unzip();
+        let sheets = stated.sheets().count();
+        let fault = stated.volume.iter().flat_map(|it| &it.fault).map(|why| {
+            format!(
+                "the {TABLE} in {:?} is followed only as far as it can be, as {why}.",
+                stated.folder
+            )
+        });
+        let shared = (places.len() < sheets).then(|| {
+            format!(
+                "{what:?} holds {}, whose own files stay public. To take a sheet down, name a file that it has alone.",
+                count(sheets - places.len(), "sheet")
+            )
+        });
+        let label = labels.iter().any(|it| !it.is_empty()).then(|| {
+            format!(
+                "a sheet's label stays public in {TABLE}, and in any METS. If it must go too, correct those files, \
+                 and take the old ones down."
+            )
+        });
+        let warnings = fault.chain(shared).chain(label).collect();
+        Self { places, forms: Vec::new(), warnings, stated: Some(stated) }
     }
 
-    /// `goes` says whether the same command takes the sheet at this place in this folder.
-    fn decide(&mut self, file: &NamedFile, goes: impl Fn(&str, usize) -> bool) {
-        let what = file.at.to_string();
-        let Some((stated, place, sheet)) = self.only_sheet() else {
-            let sheets = self.stated.iter().flat_map(Belonging::sheets).count();
-            return self.warnings.extend((sheets > 1).then(|| {
-                format!(
-                    "{what:?} holds {sheets} sheets, whose own files stay public. To take a sheet down, name a \
-                     file that it has alone."
-                )
-            }));
-        };
-        let Ok(volume) = stated.volume.as_ref().map(Arc::as_ref) else { return };
-        let has_a_twin = |form: &Form| {
-            let mut twins = volume.files().filter(|it| Some(it.0) == form.link.as_ref());
-            twins.any(|(_, of)| {
-                !of.contains(&place) && of.iter().any(|it| !goes(&stated.folder, *it))
-            })
-        };
+    /// None unless a sheet goes with the file.
+    pub fn volume(&self) -> Option<(&Belonging, &Volume)> {
+        let stated = self.stated.as_ref().filter(|_| !self.places.is_empty())?;
+        Some((stated, stated.volume.as_deref().ok()?))
+    }
+
+    /// The volume's sheets that the command leaves have files with the `staying` contents.
+    fn decide(&mut self, file: &NamedFile, staying: &HashSet<FileLink>) {
+        let Some((stated, volume)) = self.volume() else { return };
+        let named = spelling::canonical(&stated.within);
         let (mut forms, mut seen, mut is_alike) = (Vec::new(), BTreeSet::new(), false);
-        for form in stated.forms(sheet) {
-            let is_empty = form.link.as_ref().is_some_and(|it| it.bytes() == 0);
-            if is_empty || !seen.insert(spelling::canonical(&form.path).into_owned()) {
+        for (role, path) in self.places.iter().flat_map(|at| volume.sheets[*at].forms()) {
+            let link = volume.link(path);
+            if link.is_some_and(|it| it.bytes() == 0) || !seen.insert(spelling::canonical(path)) {
                 continue;
             }
-            let fate = match form.link {
+            let fate = match link {
+                None if volume.lacks(path) => Fate::Missing,
                 None => Fate::Hidden,
-                Some(_) if has_a_twin(&form) => Fate::Alike,
+                Some(link) if staying.contains(link) => Fate::Alike,
                 Some(_) => Fate::Taken,
             };
-            if spelling::same(&form.path, &file.at.path) {
-                is_alike = fate == Fate::Alike;
+            if is_at(path, &named) {
+                is_alike |= fate == Fate::Alike && spelling::same(path, &named);
                 continue;
             }
-            let (at, link) =
-                (Reference::new(file.at.root.clone(), &form.path), form.link.map(Link::File));
-            forms.push(OtherForm { at, link, fate, role: Some(form.role), holds: form.sheets - 1 });
+            let at = Reference::new(file.at.root.clone(), &stated.path(path));
+            let holds =
+                volume.sheets_of(path).iter().filter(|it| !self.places.contains(it)).count();
+            forms.push(OtherForm { at, link: link.cloned().map(Link::File), fate, role, holds });
         }
-        let label =
-            if sheet.label.is_empty() { String::new() } else { format!(" ({:?})", sheet.label) };
-        (self.sheet, self.forms) = (format!("sheet {}{label}", place + 1), forms);
+        self.forms = forms;
         self.warnings.extend(is_alike.then(|| {
             format!(
-                "another sheet has a file with the same bytes as {what:?}. Both stay, or both go."
+                "another sheet has a file with the same bytes as {:?}. Both stay, or both go.",
+                file.at.to_string()
             )
         }));
     }
 
-    /// Those that are `known` are by the addresses of their volumes, which many files and versions share.
-    async fn add_pdfs(
-        &mut self,
-        (reader, deadline): (&Reader, Instant),
-        file: &NamedFile,
-        known: &mut HashMap<usize, Option<Vec<(String, Link)>>>,
-    ) {
-        let Some((stated @ Belonging { volume: Ok(volume), .. }, ..)) = self.only_sheet() else {
-            return;
-        };
-        let pdfs = match known.entry(Arc::as_ptr(volume).addr()) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(new) => {
-                let found = timeout_at(deadline, pdfs::of(reader, &file.top, stated)).await;
-                new.insert(found.ok().and_then(Result::ok))
-            }
-        };
-        let forms = Vec::from_iter(pdfs.iter().flatten().map(|(path, link)| OtherForm {
-            at: Reference::new(file.at.root.clone(), &stated.path(path)),
-            link: Some(link.clone()),
-            fate: Fate::Taken,
-            role: None,
-            holds: volume.sheets.len() - 1,
-        }));
-        let warning =
-            format!("not all of {:?} could be listed, so its PDF may stay public.", stated.folder);
-        self.warnings.extend(pdfs.is_none().then_some(warning));
-        self.forms.extend(forms);
+    /// The sheets that go, in words.
+    fn sheets(&self) -> Option<String> {
+        let (_, volume) = self.volume()?;
+        let place = *self.places.first()?;
+        Some(match &*volume.sheets[place].label {
+            _ if self.places.len() > 1 => format!("a form of {} sheets", self.places.len()),
+            "" => format!("sheet {}", place + 1),
+            label => format!("sheet {} ({label:?})", place + 1),
+        })
     }
 
     pub fn taken(&self) -> impl Iterator<Item = (&Reference, &Link)> {
@@ -224,10 +232,9 @@ impl OtherForms {
 
     /// Whether the table gives this very file to any sheet.
     pub fn is_stated(&self, path: &str, link: &Link) -> bool {
-        self.only_sheet().is_some_and(|(stated, ..)| {
+        self.volume().is_some_and(|(stated, volume)| {
             let within = path.strip_prefix(&stated.path("")).unwrap_or_default();
-            let own = stated.volume.iter().find_map(|it| it.link(within));
-            matches!(link, Link::File(file) if own == Some(file))
+            matches!(link, Link::File(file) if volume.link(within) == Some(file))
         })
     }
 
@@ -238,15 +245,11 @@ impl OtherForms {
         number: impl Fn(&Reference) -> Option<u64>,
     ) -> Vec<String> {
         let mut lines = Vec::new();
-        if !self.forms.is_empty() {
-            lines.push(format!(
-                "{:?} is {} in {TABLE}. Its other forms:",
-                named.to_string(),
-                self.sheet
-            ));
+        if let Some(sheets) = self.sheets().filter(|_| !self.forms.is_empty()) {
+            lines.push(format!("{:?} is {sheets} in {TABLE}. Its other forms:", named.to_string()));
         }
         for OtherForm { at, fate, role, holds, .. } in &self.forms {
-            let fate = match fate {
+            let end = match fate {
                 Fate::Taken => number(at)
                     .map_or("goes too".into(), |it| format!("goes too, as withdrawal {it}")),
                 Fate::Unasked => "is LEFT, as --only-file is given".into(),
@@ -259,15 +262,13 @@ impl OtherForms {
                 Fate::Hidden => {
                     "is LEFT, as its folder is taken down. It comes back with that".into()
                 }
+                Fate::Missing => "is not there. Look whether it has another name".into(),
             };
-            let holds = (*holds > 0 || role.is_none()).then(|| {
-                if role.is_none() {
-                    return " No row names it, so it may hold every sheet.".into();
-                }
+            let holds = (*holds > 0 && *fate != Fate::Missing).then(|| {
                 format!(" It also holds {}, whose own files stay.", count(*holds, "other sheet"))
             });
             lines.push(format!(
-                "  {:?} ({}) {fate}.{}",
+                "  {:?} ({}) {end}.{}",
                 at.to_string(),
                 word(*role),
                 holds.unwrap_or_default()
@@ -292,8 +293,20 @@ impl OtherForms {
     }
 }
 
-fn word(role: Option<Role>) -> &'static str {
-    let Some(role) = role else { return "whole" };
+/// Whether `path` is the `named` one, which is spelt canonically, or lies under that.
+fn is_at(path: &str, named: &str) -> bool {
+    let path = spelling::canonical(path);
+    path.strip_prefix(named).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+}
+
+/// For a command that is printed. Any publisher chooses names. In a URL's path, none can steer a terminal or a shell.
+pub fn argument(at: &Reference) -> String {
+    let is_plain = |c: char| c.is_alphanumeric() || " /@._-".contains(c);
+    let text = at.to_string();
+    if text.chars().all(is_plain) { quoted(Path::new(&text)) } else { at.url() }
+}
+
+fn word(role: Role) -> &'static str {
     match role {
         Role::Image => "image",
         Role::Thumbnail => "thumbnail",

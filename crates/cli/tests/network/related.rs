@@ -165,3 +165,73 @@ fn a_withdrawal_or_denial_takes_all_stated_forms_of_a_sheet_and_a_purge_only_the
     shell.run(&steward("withdraw sample/town/v/1.jpg --only-file"))?;
     refuses("1.jpg y.txt")
 }
+
+#[test]
+fn a_takedown_follows_a_table_with_faults_and_lists_what_only_an_earlier_table_or_none_states()
+-> Result<()> {
+    let network = start("--nodes 5 --elders 4 --gateways 0");
+    let (shell, dir) = (Shell::of(&network), network.dir().join("steward"));
+    // As Excel saves it, and with a file that has been removed.
+    let table = |text: &str| {
+        shell.script(&format!(
+            "mkdir -p all/v; printf 'label;image;thumbnail;master;text\\r\\nK\\xf6ln;jpg/1.jpg;gone.png;m.tif;{text}' > all/v/sheets.csv"
+        ))
+    };
+    table("drafts/x.md")?;
+    publish(&shell, "v/{jpg/1.jpg,m.tif,drafts/x.md,aid.pdf}")?;
+    shell.script("rm -r all/v/drafts")?;
+    table("y.md")?;
+    publish(&shell, "v/y.md")?;
+
+    let said = shell.run("deny add sample/town/v/jpg/1.jpg --deny-list denied")?;
+    for line in
+        ["covers 4 files", "unknown encoding", "label stays", "`deny add`: sample/town/v/aid.pdf"]
+    {
+        assert!(said.contains(line), "{line}: {said}");
+    }
+    let said = shell
+        .json(&format!("steward withdraw sample/town/v/jpg/1.jpg --dir {} --yes", dir.display()))?;
+    let names = |all: &serde_json::Value| {
+        let all = all.as_array().unwrap().iter();
+        Vec::from_iter(
+            all.map(|it| it["what"].as_str().unwrap().split_once("/v/").unwrap().1.to_owned()),
+        )
+    };
+    assert_eq!(names(&said["withdrawals"]), ["jpg/1.jpg", "m.tif", "y.md"]);
+    assert_eq!(names(&said["related"]["found"]), ["aid.pdf", "drafts/x.md"]);
+    Ok(())
+}
+
+#[test]
+fn a_sheets_folder_or_a_many_paged_master_takes_what_is_made_of_it_and_suggests_no_other_sheet()
+-> Result<()> {
+    let network = start("--nodes 5 --elders 4 --gateways 0");
+    let (shell, dir) = (Shell::of(&network), network.dir().join("steward"));
+    shell.script(
+        "mkdir -p all/{v,w}; printf '%s\\n' label,image,thumbnail,master,text 1,made/a.jpg,,seq-1/m.jp2 \\
+            2,made/b.jpg,,seq-10/m.jp2 3,made/c.jpg,,all.tif,c.txt 4,made/d.jpg,,all.tif,d.txt > all/v/sheets.csv
+        echo label,image > all/w/sheets.csv",
+    )?;
+    publish(&shell, "v/{made/{a,b,c,d}.jpg,seq-{1,10}/m.jp2,all.tif,{c,d}.txt,v_pdf/bound.pdf}")?;
+    let names = |all: &serde_json::Value| {
+        let all = all.as_array().unwrap().iter().map(|it| it["what"].as_str().unwrap());
+        Vec::from_iter(all.map(|it| it.split_once("/town/").unwrap().1)).join(" ")
+    };
+    for (path, forms) in [
+        ("seq-1", "v/made/a.jpg"),
+        ("all.tif", "v/made/c.jpg v/c.txt v/made/d.jpg v/d.txt"),
+        ("sheets.csv", ""),
+    ] {
+        let said = shell.json(&format!("deny add sample/town/v/{path} --deny-list denied"))?;
+        assert_eq!(names(&said["denials"][0]["forms"]), forms);
+        let said = shell.json(&format!(
+            "steward withdraw sample/town/v/{path} --dir {} --yes",
+            dir.display()
+        ))?;
+        assert_eq!(names(&said["forms"]), forms);
+        let listed = names(&said["related"]["found"]);
+        assert!(!listed.contains(".txt") && !listed.contains(".csv"), "{listed}");
+        assert!(path == "sheets.csv" || listed.contains("bound.pdf"), "{listed}");
+    }
+    Ok(())
+}

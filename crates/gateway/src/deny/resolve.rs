@@ -47,8 +47,8 @@ pub struct Finding {
     pub is_in_doubt: bool,
     /// Chunks that an earlier release has denied for it. A link that names only such chunks is not spared either.
     pub never_spared: HashSet<Address>,
-    /// The versions, or the link, in which its path leads to a file, the earliest first.
-    pub has_file_in: Vec<(Root, Link)>,
+    /// The versions, or the link, in which its path leads somewhere, the earliest first.
+    pub found_in: Vec<(Root, Link)>,
     /// Whether a page within its targets is taken down, and may come back.
     has_hidden_page: bool,
     /// What its path leads to in the newest version.
@@ -116,7 +116,7 @@ impl Resolver {
             places: Vec::new(),
             is_in_doubt: false,
             never_spared: HashSet::new(),
-            has_file_in: Vec::new(),
+            found_in: Vec::new(),
             has_hidden_page: false,
             later_states: Vec::new(),
         };
@@ -167,8 +167,8 @@ impl Resolver {
         };
         let mut found = stream::iter(starts).map(follow).buffered(VERSIONS_AT_ONCE);
         while let Some((start, top, twins)) = found.next().await {
-            let has_file = twins.iter().any(|it| matches!(it.1, Ok(Link::File(_))));
-            finding.has_file_in.extend(top.filter(|_| has_file).map(|top| (start.clone(), top)));
+            let is_found = twins.iter().any(|it| it.1.is_ok());
+            finding.found_in.extend(top.filter(|_| is_found).map(|top| (start.clone(), top)));
             for (_, target) in twins {
                 match target {
                     Ok(link) => _ = finding.denial.targets.insert(link),

@@ -1,7 +1,7 @@
 //! What a withdrawal leaves public, although it may be the same record: other forms, other versions' contents, and the
 //! volume's PDFs and METS.
 //!
-//! Names only suggest these, so none is withdrawn unasked. The steward gets the list, and the command that covers it.
+//! Names only suggest these, or the table of a version that was not named. So none is withdrawn unasked. The steward gets the list, and the command that covers it.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::Path;
@@ -12,6 +12,7 @@ use std::time::Duration;
 use futures_util::future::{join_all, ready};
 use futures_util::{StreamExt, TryStreamExt};
 use sectionstore_client::forms::Kinship;
+use sectionstore_client::sheets::{Belonging, TABLE};
 use sectionstore_client::{
     Client, CollectionVersion, Difference, Error, Link, Reader, Reference, Root,
 };
@@ -22,6 +23,7 @@ use tokio::time::timeout;
 
 use super::sheets::Sheets;
 use crate::console::{count, program, quoted};
+use crate::other_forms::{KEPT_VOLUMES_BYTES, argument, wholes};
 
 /// A withdrawal may be urgent. It looks for so long in the version that is named, and in the earlier or the later ones.
 const PATIENCE: (Duration, Duration) = (Duration::from_secs(30), Duration::from_secs(10));
@@ -90,7 +92,7 @@ impl Related {
         let (mut related, refused) = (Self::default(), before.clone());
         let check =
             move |chunk| refused.of(&chunk).map_or(Ok(()), |_| Err(Error::TakenDown(chunk)));
-        let reader = client.reader().with_filter(check);
+        let reader = client.reader().with_filter(check).with_kept_volumes(KEPT_VOLUMES_BYTES);
         let forms = Vec::from_iter(sheets.taken());
         let same_root = |a: &Reference, b: &Reference| a.root == b.root;
         for paths in paths.chunk_by(same_root).chain(forms.chunk_by(same_root)) {
@@ -247,13 +249,6 @@ impl Related {
     }
 }
 
-/// Any publisher chooses names. In a URL's path, none can steer a terminal or a shell.
-fn argument(at: &Reference) -> String {
-    let is_plain = |c: char| c.is_alphanumeric() || " /@._-".contains(c);
-    let text = at.to_string();
-    if text.chars().all(is_plain) { quoted(Path::new(&text)) } else { at.url() }
-}
-
 /// What is related to the `targets` under one root, and the folders in which any of that lies.
 async fn look(
     reader: &Reader,
@@ -261,12 +256,29 @@ async fn look(
     targets: &[(&str, Target<'_>)],
 ) -> (Related, BTreeSet<String>) {
     let (mut related, mut folders) = (Related::default(), BTreeSet::new());
+    let mut volumes = BTreeSet::new();
     for (folder, target) in targets {
-        let mut found = Vec::new();
-        let notes = (&mut folders, &mut related.doubts);
-        match look_at(reader, (top, folder), target, &mut found, notes).await {
-            Ok(()) => {}
-            Err(cause) => related.doubt(root, &cause),
+        let names = if let Target::Files(names) = target { &names[..] } else { &[] };
+        let table =
+            reader.belonging(top, &format!("{folder}/{}", names.first().unwrap_or(&""))).await;
+        let stated = table.inspect_err(|cause| related.doubt(root, cause)).ok().flatten();
+        let mut found = Vec::from_iter(stated.iter().flat_map(|it| stated_forms(it, names)));
+        folders.extend(stated.iter().map(|it| it.folder.clone()));
+        if let Some(stated) = stated.as_ref().filter(|it| it.sheets().count() == 1)
+            && volumes.insert(stated.folder.clone())
+        {
+            match wholes(reader, top, stated).await {
+                Ok(all) => found.extend(all.into_iter().map(|it| (Relation::Whole, it.0, it.1))),
+                Err(cause) => related.doubt(root, &cause),
+            }
+        }
+        let (at, notes) = ((top, *folder, stated.as_ref()), (&mut folders, &mut related.doubts));
+        if let Err(cause) = look_at(reader, at, target, &mut found, notes).await {
+            related.doubt(root, &cause);
+        }
+        // The tables of other volumes have the same name.
+        if stated.is_some() && names == [TABLE] {
+            found.retain(|it| Path::new(&it.1).parent() == Some(Path::new(folder)));
         }
         related.found.extend(found.into_iter().map(|(relation, path, link)| Candidate {
             relation,
@@ -277,9 +289,26 @@ async fn look(
     (related, folders)
 }
 
+/// What a table states for the files with these `names` in one folder, of which `first` is for the first.
+fn stated_forms(first: &Belonging, names: &[&str]) -> Vec<(Relation, String, Link)> {
+    let end = first.within.len() - names.first().map_or(0, |it| it.len());
+    let (start, mut found) = (&first.within[..end], Vec::new());
+    for name in names {
+        let stated = Belonging { within: format!("{start}{name}"), ..first.clone() };
+        let mut sheets = stated.sheets();
+        if let (Some((_, sheet)), None) = (sheets.next(), sheets.next()) {
+            let forms = stated.forms(sheet);
+            found.extend(
+                forms.filter_map(|it| Some((Relation::Form, it.path, Link::File(it.link?)))),
+            );
+        }
+    }
+    found
+}
+
 async fn look_at(
     reader: &Reader,
-    (top, folder): (&Link, &str),
+    (top, folder, stated): (&Link, &str, Option<&Belonging>),
     target: &Target<'_>,
     found: &mut Vec<(Relation, String, Link)>,
     (folders, doubts): (&mut BTreeSet<String>, &mut BTreeSet<String>),
@@ -300,6 +329,7 @@ async fn look_at(
     }
     let is_within = |path: &str, folder: &str| Path::new(path).starts_with(folder);
     forms.wholes.retain(|path, _| !(names.is_empty() && is_within(path, folder)));
+    forms.wholes.retain(|path, _| stated.is_none_or(|it| it.count_at(path) != 1));
     // What is only possible may lie in a folder that changes with every version.
     let is_likely = |it: &(&String, &(Link, Kinship))| it.1.1 <= Kinship::Likely;
     folders.extend(forms.wholes.iter().filter(is_likely).map(|it| parent(it.0)));

@@ -31,7 +31,7 @@ impl Sheets {
     ) -> Self {
         let file = |at: &usize| {
             let named = &withdrawals.all[*at];
-            let Some((top, path, Link::File(_))) = named.place.clone() else { return None };
+            let (top, path, _) = named.place.clone()?;
             let root = named.named().unwrap_or_else(|| Root::Link(top.clone()));
             Some((*at, NamedFile { at: Reference::new(root, &path), top }))
         };
@@ -79,7 +79,8 @@ impl Sheets {
     }
 
     pub fn warnings(&self) -> impl Iterator<Item = String> {
-        self.found.iter().flat_map(|it| it.1.warnings.clone())
+        let mut said = BTreeSet::new();
+        self.found.iter().flat_map(|it| &it.1.warnings).filter(move |it| said.insert(*it)).cloned()
     }
 
     pub fn text(&self) -> Vec<String> {

@@ -107,8 +107,7 @@ impl Withdraw {
         let own = steward.notices.clone();
         steward.catch_up(&theirs, self.overrule)?;
         let mut of_others = Vec::from_iter(self.meet_undos(&mut withdrawals, &own, &theirs)?);
-        let recorded = withdrawals.withdrawn();
-        let kept = self.kept_manifests(client, &takedowns);
+        let (recorded, kept) = (withdrawals.withdrawn(), self.kept_manifests(client, &takedowns));
         let client = &kept.clone().map_or_else(|| client.clone(), |it| client.reading_from(it));
         let undone = self.action.undo.map(|number| withdrawals.index(number)).transpose()?;
         let (undone, staying) =

@@ -15,8 +15,9 @@ const PDFS: [&str; 2] = ["vol/all.PDF", "vol/vol_pdf/all.pdf"];
 struct Model {
     /// Each file's path from the top, and its content.
     files: BTreeMap<String, String>,
-    /// Each sheet's files. There are none if the table cannot be used.
+    /// Each sheet's files that are there.
     rows: Vec<Vec<String>>,
+    is_malformed: bool,
 }
 
 impl Model {
@@ -46,27 +47,32 @@ impl Model {
             let paths = cells.iter().filter(|it| !it.is_empty());
             rows.push(paths.map(|it| format!("vol/{it}")).collect());
         }
-        let faults =
-            ["x,jpg/0,../outside.jpg", "x,/outside.jpg", "x,missing", "x,jpg", "\"x,jpg/0"];
-        if let Some(fault) = faults.get(rng.usize(..20)) {
-            table += fault;
-            rows.clear();
-        }
+        let faults = ["x,../outside.jpg", "x,/outside.jpg", "x", "x,,,,,,7", "\"x,jpg/0"];
+        let fault = faults.get(rng.usize(..15));
+        table += fault.unwrap_or(&"x,jpg");
+        table += "\n";
+        files.retain(|path, _| path == "vol/jpg/0" || rng.u8(..12) > 0);
+        rows.iter_mut().for_each(|row: &mut Vec<_>| row.retain(|it| files.contains_key(it)));
         files.insert("vol/sheets.csv".into(), table);
-        Self { files, rows }
+        Self { files, rows, is_malformed: fault.is_some() }
     }
 
     /// What goes along with `named`.
     fn forms(&self, named: &String) -> BTreeSet<String> {
-        let rows = Vec::from_iter(self.rows.iter().filter(|row| row.contains(named)));
-        let [row] = rows[..] else { return BTreeSet::new() };
+        let mut rows = Vec::from_iter(self.rows.iter().filter(|row| row.contains(named)));
+        if rows.len() > 1 && named != "vol/all.tif" {
+            // Of the sheets that share it, only the one whose image it is.
+            rows = Vec::from_iter(
+                named.strip_prefix("vol/jpg/").map(|it| &self.rows[it.parse::<usize>().unwrap()]),
+            );
+        }
+        let going = BTreeSet::from_iter(rows.into_iter().flatten());
         let is_alike = |path| {
-            let mut others = self.rows.iter().flatten().filter(|it| !row.contains(it));
+            let mut others = self.rows.iter().flatten().filter(|it| !going.contains(it));
             others.any(|it| self.files[it] == self.files[path])
         };
         let is_taken = |it: &&String| *it != named && !self.files[*it].is_empty();
-        let pdfs = self.files.keys().filter(|it| PDFS.contains(&it.as_str()));
-        row.iter().filter(is_taken).filter(|it| !is_alike(*it)).chain(pdfs).cloned().collect()
+        going.iter().copied().filter(is_taken).filter(|it| !is_alike(*it)).cloned().collect()
     }
 }
 
@@ -118,9 +124,9 @@ async fn withdrawals_and_undos_of_sheets_refuse_exactly_the_files_that_a_model_d
                     taken.iter().all(|it| shown.concat().contains(&format!("/{it}\""))),
                     "seed {seed}"
                 );
-                let is_broken = model.rows.is_empty() && path.starts_with("vol/");
+                let is_broken = model.is_malformed && path.starts_with("vol/");
                 assert_eq!(
-                    sheets.warnings().any(|it| it.contains("cannot be used")),
+                    sheets.warnings().any(|it| it.contains("only as far as")),
                     is_broken,
                     "seed {seed}"
                 );
