@@ -26,11 +26,9 @@ mod volumes;
 use std::io;
 
 pub use real::{Outdated, Summary, outdated, prepare};
+use sectionstore_client::sheets::MADE;
 use serde::{Deserialize, Serialize};
 pub use volumes::Survey;
-
-/// The folder of a volume that holds what is made for it.
-const OUTPUTS: &str = "sheets.files";
 
 /// What staff should know about a file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -83,7 +81,7 @@ enum Product {
 
 /// A volume's folder, which no other run is changing. Paths start from it.
 trait Folder: Sync {
-    /// The paths of the files under [`OUTPUTS`].
+    /// The paths of the files under [`MADE`].
     fn outputs(&self) -> io::Result<Vec<String>>;
     /// None if there is no such file.
     fn read(&self, path: &str) -> io::Result<Option<Vec<u8>>>;

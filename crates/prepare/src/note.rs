@@ -10,7 +10,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+/// It lies in [`MADE`](crate::MADE).
 pub const NOTE: &str = "sheets.files/.note";
+const _: () = assert!(matches!(crate::MADE.as_bytes(), b"sheets.files"));
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -11,7 +11,7 @@ use sectionstore_client::{spelling, spreadsheet, text};
 
 use crate::names::{Kind, upwards};
 use crate::note::Seen;
-use crate::{Facts, OUTPUTS};
+use crate::{Facts, MADE};
 
 /// Our own column, which readers ignore. Rows that share a master would otherwise be told apart only by their order.
 const PAGE: &str = "page in master";
@@ -40,7 +40,7 @@ pub fn pages(known: &Known, path: &str) -> Option<usize> {
 }
 
 pub fn is_output(path: &str) -> bool {
-    upwards(path).any(|it| it == OUTPUTS)
+    upwards(path).any(|it| it == MADE)
 }
 
 impl Rows {

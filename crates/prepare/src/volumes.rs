@@ -13,7 +13,7 @@ use sectionstore_client::sheets::{TABLE, Table};
 use sectionstore_client::{PREPARING, spelling};
 
 use crate::names::{self, Hint, Kind, Words, is_litter, join, split, upwards};
-use crate::{OUTPUTS, Remark, mets, note};
+use crate::{MADE, Remark, mets, note};
 
 pub const BAG: &str = "bagit.txt";
 
@@ -35,7 +35,7 @@ pub fn find(
 ) -> (BTreeMap<String, Volume>, Vec<Remark>) {
     let (mut files, mut prepared) = (Vec::new(), HashSet::new());
     for path in paths {
-        let is_ours = |it: &&str| [OUTPUTS, PREPARING].contains(&split(it).1);
+        let is_ours = |it: &&str| [MADE, PREPARING].contains(&split(it).1);
         match upwards(path).filter(is_ours).last() {
             Some(ours) => _ = prepared.insert(split(ours).0),
             None if path.split('/').any(is_litter) => {}

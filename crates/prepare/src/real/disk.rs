@@ -17,7 +17,7 @@ use super::stamps::Stamps;
 use super::tools::Tools;
 use super::{MOST_BYTES, is_plain, probe};
 use crate::names::{Kind, is_litter, join, split, upwards};
-use crate::{Facts, Folder, OUTPUTS, Product, Remark};
+use crate::{Facts, Folder, MADE, Product, Remark};
 
 const LOCK: &str = "lock";
 
@@ -107,7 +107,7 @@ impl<'a> Disk<'a> {
         self.stamps.save();
         self.remove_drafts()?;
         if ended {
-            prune(&self.root.join(OUTPUTS));
+            prune(&self.root.join(MADE));
             fs::remove_file(self.work.join(LOCK))?;
             drop(self.lock);
             // Another run may be there by now.
@@ -158,14 +158,14 @@ fn prune(folder: &Path) {
 
 impl Folder for Disk<'_> {
     fn outputs(&self) -> io::Result<Vec<String>> {
-        ensure_no_link(&self.root, OUTPUTS)?;
-        let (files, remarks) = match list(&self.root.join(OUTPUTS)) {
+        ensure_no_link(&self.root, MADE)?;
+        let (files, remarks) = match list(&self.root.join(MADE)) {
             Err(why) if why.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
             listed => listed?,
         };
         match remarks.first() {
-            Some(it) => Err(io::Error::other(format!("{:?} {}", join(OUTPUTS, &it.path), it.text))),
-            None => Ok(files.iter().map(|it| join(OUTPUTS, it)).collect()),
+            Some(it) => Err(io::Error::other(format!("{:?} {}", join(MADE, &it.path), it.text))),
+            None => Ok(files.iter().map(|it| join(MADE, it)).collect()),
         }
     }
 

@@ -9,7 +9,7 @@ use super::{READING, Run};
 use crate::names::{self, Kind, is_litter, split};
 use crate::note::{self, Entry, Made, NOTE};
 use crate::rows::{Known, Row, Rows, is_output, pages};
-use crate::{Facts, OUTPUTS, Product, Remark, hash};
+use crate::{Facts, MADE, Product, Remark, hash};
 
 impl Run<'_> {
     pub(super) fn sweep(&self) -> io::Result<()> {
@@ -186,5 +186,5 @@ fn folder_of(product: Product) -> String {
         Product::Thumbnail => "thumbnails",
         Product::Text => "texts",
     };
-    format!("{OUTPUTS}/{name}/")
+    format!("{MADE}/{name}/")
 }
