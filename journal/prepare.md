@@ -16,7 +16,8 @@ Readers could not see a TIFF, and pages guessed which text belonged to which sca
 | How is a change seen? | By hash. The time of change and the inode spare the reading, where the disk has them | Size and time of modification: `cp -p` keeps both. |
 | What if it is killed? | An entry is synced before its file gets its name. Drafts lie in a folder that `put` refuses | Nameless drafts exist only on Linux, and would not stop `put` from saving outdated files. |
 | What if staff forget to run it? | `put` compares the sources' hashes | A line in the guide. |
-| An export's own JPEG, after its master has changed? | It is named, and the run fails once | Failing until it changes would leave no way on after a master's metadata is corrected. |
+| An export's own JPEG, after its master has changed? | It is noted, and `prepare` and `put` fail until it changes or goes, or `--keep-named` | It first failed only once, so a second run, or a nightly job, published it. The flag covers only what an earlier run has named. |
+| The whole volume's PDF? | In every row, if METS names it or it has a page for each sheet | In no row, only a guess by its folder took it down, and no redaction named it. |
 | Which page is a row? | A column of our own, which readers ignore | The output's name: it is gone while a master cannot be read, and labels would then move to other pages. |
 | Does a TIFF have pages, previews or a profile? | 40 lines read its directories | `vipsheader` costs another start, and counts a pyramid's levels as pages. |
 

@@ -17,7 +17,7 @@ A denial deletes nothing and already has several targets, so there the forms sha
 
 - **One file in several rows,** such as a many-paged TIFF, holds the withdrawn sheet, so it goes. The other sheets lose their master, and keep their images and texts.
   Following the shared file on to its other rows would take the whole volume. For that reason too, naming the shared file takes it alone.
-- **The volume's PDF** is in no row that `prepare` writes. It was first only listed, and a trial on a Goobi layout left the withdrawn page public in it. So up to four such PDFs, beside the table or in a folder named for PDFs, go too.
+- **The volume's PDF** is in no row, unless `prepare` [can tell](prepare.md) that it holds every sheet. It was first only listed, and a trial on a Goobi layout left the withdrawn page public in it. So up to four such PDFs, beside the table or in a folder named for PDFs, go too.
   This is the one guess. A finding aid that lies there is taken with them, is shown, and has a number to undo.
 - **The same bytes in several files,** such as blank thumbnails. The first guess was to leave these to the rule that other paths spare. That holds only for a withdrawal in a name's newest version:
   earlier versions spare nothing, and a denial's targets are denied wherever they lie. So such a form is left, and shown as left, unless the same command names all those sheets.

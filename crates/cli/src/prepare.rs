@@ -16,6 +16,9 @@ const STEPS: f64 = 1e12;
 pub struct Args {
     /// The folder of one volume, or one with volumes at any depth
     dir: PathBuf,
+    /// Let the forms be published that an earlier run has named, although a scan of their sheet has changed or gone
+    #[arg(long)]
+    keep_named: bool,
 }
 
 struct Terminal<'a> {
@@ -40,7 +43,8 @@ impl Args {
         let terminal =
             Terminal { dir, bar: console::progress("preparing {wide_bar} {percent}%, {eta} left") };
         terminal.bar.set_length(STEPS as u64);
-        let summary = sectionstore_prepare::prepare(dir, cache().as_deref(), &terminal);
+        let summary =
+            sectionstore_prepare::prepare(dir, cache().as_deref(), self.keep_named, &terminal);
         drop(terminal);
         let summary = summary.with_context(|| format!("cannot prepare {dir:?}"))?;
         let Summary { volumes, sheets, made, removed, remarks, missing } = &summary;
@@ -74,15 +78,18 @@ pub async fn check(path: &Path, listing: &Listing) -> Result<()> {
     let (unseen, command) = (survey.unseen(), format!("`{} prepare {}`", program(), quoted(path)));
     let look = move || sectionstore_prepare::outdated(&top, &survey, cache().as_deref());
     let outdated = tokio::task::spawn_blocking(look).await?;
-    let Outdated { changed, gone } = outdated.context("cannot check what prepare has made")?;
+    let Outdated { changed, gone, doubted } =
+        outdated.context("cannot check what prepare has made")?;
     if let Some(first) = changed.first() {
+        bail!("not saved: {first:?} has changed since it was prepared, so run {command}");
+    } else if let Some(first) = doubted.first() {
         bail!(
-            "not saved: {first:?} has changed since pictures or text were made of it, so run {command}"
+            "not saved: {first:?} may show what has been redacted in another form of its sheet, so run {command}"
         );
     } else if let Some(first) = gone.first() {
         note(format_args!(
-            "warning: {first:?} has gone, but the pictures or text that were made of it are saved. \
-             To remove those, run {command} first."
+            "warning: {first:?} has gone, but its other forms are saved. If they must go too, \
+             run {command} first."
         ));
     } else if unseen > 0 {
         note(format_args!(

@@ -2,7 +2,7 @@
 //!
 //! Prefixes and namespaces vary between exports, so only local names count. A DTD is refused, so no entity is fetched.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use roxmltree::{Document, Node};
 use sectionstore_client::sheets::About;
@@ -20,6 +20,8 @@ const UNCOUNTED: [&str; 4] = ["", "-", "uncounted", "unpaginated"];
 pub struct Mets {
     pub about: About,
     pub pages: Vec<Page>,
+    /// The addresses that it gives for the whole volume.
+    pub wholes: Vec<String>,
 }
 
 #[derive(Debug)]
@@ -61,8 +63,11 @@ pub fn parse(bytes: &[u8]) -> Result<Mets, String> {
     let map = physical.or_else(|| maps.iter().find(|it| all(**it, "fptr").next().is_some()));
     let mut pages = Vec::new();
     map.into_iter().for_each(|it| find_pages(*it, &mut pages));
-    let pages = pages.into_iter().map(|it| page(it, &ids)).collect::<Result<_, _>>()?;
-    Ok(Mets { about: about(root, &maps, &ids), pages })
+    let pages = pages.into_iter().map(|it| page(it, &ids)).collect::<Result<Vec<_>, _>>()?;
+    let of_pages = HashSet::<_>::from_iter(pages.iter().flat_map(|it| &it.hrefs).map(|it| &*it.0));
+    let hrefs = all(root, "FLocat").filter_map(|it| attribute(it, "href")).map(str::trim);
+    let wholes = hrefs.filter(|it| !of_pages.contains(it)).map(String::from).collect();
+    Ok(Mets { about: about(root, &maps, &ids), pages, wholes })
 }
 
 /// The parser recurses. A `<` in a comment may count as a tag, which only errs towards refusing.

@@ -21,6 +21,14 @@ pub enum Entry {
     /// The hash of a table or `About.txt` that has nothing of the staff's in it.
     Written(String, String),
     Seen(String, Seen),
+    Doubted(String, Doubt),
+}
+
+/// A file of the staff's that has stayed as it was while this `scan` of its sheet has changed or gone.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Doubt {
+    pub hash: String,
+    pub scan: String,
 }
 
 /// An output.
@@ -48,6 +56,7 @@ pub struct Note {
     pub made: BTreeMap<String, Vec<Made>>,
     pub written: Vec<(String, String)>,
     pub seen: BTreeMap<String, Seen>,
+    pub doubts: BTreeMap<String, Doubt>,
 }
 
 impl Note {
@@ -58,6 +67,7 @@ impl Note {
                 Entry::Made(path, made) => note.made.entry(path).or_default().push(made),
                 Entry::Written(path, hash) => note.written.push((path, hash)),
                 Entry::Seen(path, seen) => _ = note.seen.insert(path, seen),
+                Entry::Doubted(path, doubt) => _ = note.doubts.insert(path, doubt),
             }
         }
         note

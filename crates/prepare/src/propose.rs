@@ -19,6 +19,8 @@ use crate::volumes::Volume;
 pub struct Proposal {
     /// One for each file with many pages, too.
     pub sheets: Vec<Sheet>,
+    /// The PDFs that are no single sheet's form, and whether METS names each.
+    pub loose: Vec<(String, bool)>,
     pub about: About,
     pub remarks: Vec<Remark>,
 }
@@ -37,6 +39,25 @@ pub fn propose(volume: &Volume, mets: &[(&str, Mets)]) -> Proposal {
     } else {
         follow(mets, &files, &sheets, &mut remarks)
     };
+    // Goobi exports all volumes into one folder, where their files have equal names.
+    if let Some((_, first)) = mets.first().filter(|_| groups.is_empty())
+        && mets
+            .iter()
+            .any(|it| split(it.0).0 == split(mets[0].0).0 && it.1.about.title != first.about.title)
+    {
+        let text = "shares its folder with another volume's METS: move each into a folder of its own, with its scans";
+        let remarks = mets.iter().map(|it| Remark::problem(it.0, text)).collect();
+        return Proposal { remarks, ..Proposal::default() };
+    }
+    let used = HashSet::<_>::from_iter(groups.iter().flat_map(|it| &it.1).map(|it| it.path));
+    let loose = files.iter().filter(|it| it.kind == Kind::Pdf && !used.contains(it.path));
+    let loose = loose.map(|file| {
+        let hrefs =
+            mets.iter().filter(|it| is_below(file, split(it.0).0)).flat_map(|it| &it.1.wholes);
+        let name = fold(split(file.path).1);
+        (file.path.to_owned(), hrefs.flat_map(|it| spellings(it)).any(|it| split(&it).1 == name))
+    });
+    let loose = loose.collect();
     // Copies of one METS lie side by side, and the issues in a bag do not.
     let is_one = mets.iter().all(|it| split(it.0).0 == split(mets[0].0).0);
     let about = mets.iter().map(|it| it.1.about.clone()).find(|it| is_one && it.title.is_some());
@@ -44,6 +65,7 @@ pub fn propose(volume: &Volume, mets: &[(&str, Mets)]) -> Proposal {
         about.or(mets.first().filter(|_| is_one).map(|it| it.1.about.clone())).unwrap_or_default();
     Proposal {
         sheets: groups.into_iter().map(|(label, it)| sheet(label, it)).collect(),
+        loose,
         about,
         remarks,
     }
@@ -70,7 +92,7 @@ fn follow<'a>(
     let (index, mut pages, mut missing) = (Index::of(files), Vec::new(), Vec::new());
     let mut named = HashSet::new();
     let has_parts = mets.iter().any(|it| split(it.0).0 != split(mets[0].0).0);
-    for (path, Mets { about, pages: stated }) in mets {
+    for (path, Mets { about, pages: stated, .. }) in mets {
         let (home, earlier) = (split(path).0, named.clone());
         let is_below = |it: &&Vec<File>| names::upwards(it[0].path).any(|it| it == home);
         // Goobi's working copy may name no files, and then means the scans in their order.
@@ -94,12 +116,12 @@ fn follow<'a>(
                 let title = about.title.as_deref().filter(|_| has_parts);
                 named.extend(found.iter().map(|it| it.path));
                 pages.push((Vec::from_iter(title.into_iter().chain([&*label])).join(", "), found));
-                missing.push(Remark::problem(
-                    path,
-                    format!(
-                        "has no scan here for its page {number}: add that, or take the page out"
-                    ),
-                ));
+                let text = format!("has no scan here for its page {number}");
+                // A newspaper's METS also lists the pages that were never filmed.
+                missing.push(match page.hrefs.is_empty() && !is_bare {
+                    true => Remark::notice(path, text + ", and names none"),
+                    false => Remark::problem(path, text + ": add that, or take the page out"),
+                });
             }
         }
     }

@@ -183,11 +183,12 @@ impl Rows {
         Ok(())
     }
 
-    /// Brings the staff's rows up to date. Gives the labels of those whose scans have gone.
+    /// Brings the staff's rows up to date. Gives the labels of those whose scans have gone, for which the PDFs of
+    /// whole volumes cannot stand in.
     pub fn merge(
         &mut self,
         proposed: Self,
-        (files, known): (&BTreeSet<String>, &Known),
+        (files, known, wholes): (&BTreeSet<String>, &Known, &[String]),
         seen: &BTreeMap<String, Seen>,
     ) -> Vec<String> {
         let still = seen.iter().filter(|it| !it.1.has_gone);
@@ -219,7 +220,10 @@ impl Rows {
             let did_show = shows(sheet);
             rename(sheet, |path| files.get(path).or(moved.get(path)).cloned());
             if did_show && !shows(sheet) {
-                let next = sheet.others.iter().position(|it| Kind::of(it) <= Kind::Pdf);
+                let next = sheet
+                    .others
+                    .iter()
+                    .position(|it| Kind::of(it) <= Kind::Pdf && !wholes.contains(it));
                 sheet.master = next.map(|at| sheet.others.remove(at));
             }
             let stays = sheet.forms().next().is_some() && (shows(sheet) || !did_show);

@@ -89,8 +89,14 @@ pub fn find(
     let mut remarks = Vec::new();
     volumes.retain(|root, volume| {
         volume.mets.sort();
-        let has_sheets = volume.files.iter().any(|it| Kind::of(it) <= Kind::Pdf);
+        // Transkribus puts a volume's PDF beside its folder.
+        let is_a_copy = |it: &&String| Kind::of(it) == Kind::Pdf && wholes.contains(&*join(root, names::stem(it)));
+        let has_sheets = volume.files.iter().any(|it| Kind::of(it) <= Kind::Pdf && !is_a_copy(&it));
         let is_volume = has_sheets || stated.contains(&**root) || !volume.mets.is_empty();
+        let copies = volume.files.iter().filter(|it| !is_volume && is_a_copy(it));
+        let text = "lies outside its volume, where no redaction or takedown of a sheet reaches it: move it into the \
+                    folder of its name";
+        remarks.extend(copies.map(|it| Remark::problem(&join(root, it), text)));
         let is_of_texts = |it: &&str| Words::of(it).hint == Some(Hint::Text);
         if !is_volume
             && let Some(texts) = volume.files.iter().map(|it| split(it).0).find(is_of_texts)

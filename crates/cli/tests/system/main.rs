@@ -24,6 +24,7 @@ mod readme;
 mod s3;
 mod second_copy;
 mod second_year;
+mod shelf;
 #[allow(dead_code, reason = "each suite uses a part of it")]
 #[path = "../network/shell.rs"]
 mod shell;

@@ -18,7 +18,7 @@ use serde::Serialize;
 use self::disk::Disk;
 use self::stamps::Stamps;
 use self::tools::Tools;
-use crate::names::{Words, join, upwards};
+use crate::names::{Kind, Words, join, upwards};
 use crate::note::{NOTE, Note};
 use crate::rows::is_output;
 use crate::update::{Counts, update};
@@ -43,7 +43,13 @@ pub struct Summary {
 }
 
 /// Prepares every volume at or below `top`. In `cache` it remembers files' hashes, so as to read only changed files.
-pub fn prepare(top: &Path, cache: Option<&Path>, watcher: &dyn Watcher) -> io::Result<Summary> {
+/// With `keeps_named`, the forms that an earlier run has named as perhaps unredacted may stay as they are.
+pub fn prepare(
+    top: &Path,
+    cache: Option<&Path>,
+    keeps_named: bool,
+    watcher: &dyn Watcher,
+) -> io::Result<Summary> {
     let top = &disk::real_path(top)?;
     ensure_whole(top)?;
     let (paths, mut remarks) = disk::list(top)?;
@@ -70,7 +76,7 @@ pub fn prepare(top: &Path, cache: Option<&Path>, watcher: &dyn Watcher) -> io::R
     let run = |(root, volume): (&'_ String, &Volume)| {
         let part = Part::new(root, weight(volume) / whole, watcher, &summary);
         let counts = Disk::lock(&top.join(root), cache, &tools).and_then(|disk| {
-            let counts = update(&disk, volume, &part);
+            let counts = update(&disk, volume, keeps_named, &part);
             disk.unlock(counts.is_ok()).and(counts)
         });
         let counts = counts.unwrap_or_else(|why| {
@@ -147,12 +153,14 @@ impl Watcher for Part<'_> {
     }
 }
 
-/// The files that outputs were made from, and that are no longer as they were.
+/// The scans that are no longer as `prepare` has seen them.
 #[derive(Debug, Default)]
 #[allow(missing_docs)]
 pub struct Outdated {
     pub changed: BTreeSet<String>,
     pub gone: BTreeSet<String>,
+    /// The forms that it has named as perhaps unredacted, and that are still as they were.
+    pub doubted: BTreeSet<String>,
 }
 
 /// Looks at the volumes that `survey` has found below `top`, and changes nothing there.
@@ -166,8 +174,15 @@ pub fn outdated(top: &Path, survey: &Survey, cache: Option<&Path>) -> io::Result
         let made = note.made.iter().filter(|it| files.contains(it.0) && is_output(it.0));
         let made =
             made.filter_map(|(_, made)| Some((&made.last()?.source, &made.last()?.source_hash)));
-        let (there, gone) =
-            BTreeSet::from_iter(made).into_iter().partition::<Vec<_>, _>(|it| files.contains(it.0));
+        // An export may bring all its forms, so that nothing is made of its masters.
+        let scans = note.seen.iter().filter(|it| Kind::of(it.0) <= Kind::Pdf);
+        let scans = made.chain(scans.map(|(path, it)| (path, &it.hash)));
+        let doubts = note.doubts.iter().filter(|it| files.contains(it.0));
+        let doubts = doubts.filter(|(path, it)| stamps.hash(path).is_ok_and(|now| now == it.hash));
+        outdated.doubted.extend(doubts.map(|it| join(root, it.0)));
+        let (there, gone) = BTreeSet::from_iter(scans)
+            .into_iter()
+            .partition::<Vec<_>, _>(|it| files.contains(it.0));
         outdated.gone.extend(gone.into_iter().map(|it| join(root, it.0)));
         let has_changed =
             |(path, hash): &(&String, &String)| stamps.hash(path).is_ok_and(|it| it != **hash);

@@ -113,18 +113,8 @@ fn each_page_of_a_file_is_a_sheet_with_its_own_text() {
     assert_eq!(memory.text("sheets.files/texts/deed.txt.0002.txt"), "Text second");
 }
 
-#[test]
-fn an_exports_own_forms_are_named_when_their_master_changes_or_goes() {
-    let memory = Memory::of("tif/{1,2,3}.tif jpg/{1,2,3}.jpg ocr/1.txt");
-    assert_eq!(memory.run(), "");
-    memory.set("tif/1.tif", "redacted");
-    memory.take("tif/2.tif");
-    assert_eq!(memory.run(), "jpg/1.jpg jpg/2.jpg ocr/1.txt");
-    assert_eq!(memory.run(), "");
-}
-
 /// Each page has a label and the addresses of its files.
-fn mets(pages: &[(&str, &[&str])]) -> String {
+pub fn mets(pages: &[(&str, &[&str])]) -> String {
     let (mut files, mut divs) = (String::new(), String::new());
     for (page, (label, hrefs)) in pages.iter().enumerate() {
         let mut pointers = String::new();
@@ -198,4 +188,31 @@ fn bad_mets_is_refused_with_its_cause_and_a_redaction_still_takes_effect() {
         assert_eq!(memory.rows(""), ["1r: 1.tif"]);
         assert!(memory.all().keys().all(|it| !it.ends_with(".jpg")));
     }
+}
+
+#[test]
+fn a_page_for_which_mets_names_no_file_is_no_problem() {
+    let memory = Memory::of("{1,3}.jp2");
+    memory.set("issue.xml", mets(&[("1", &["1.jp2"]), ("2", &[]), ("3", &["3.jp2"])]));
+    assert_eq!(memory.run(), "");
+    assert_eq!(memory.rows(""), ["1: 1.jp2", "3: 3.jp2"]);
+}
+
+#[test]
+fn two_volumes_in_one_folder_are_told_to_part_and_get_no_title() {
+    let memory = Memory::of("{A,B}_media/1.tif");
+    for name in ["A", "B"] {
+        let text = mets(&[("1", &[&format!("file:///media/{name}/1.tif")])]);
+        memory.set(&format!("{name}.xml"), text.replace("Burials", name));
+    }
+    let files = memory.all();
+    assert_eq!((memory.run(), memory.all()), ("A.xml B.xml".into(), files));
+}
+
+#[test]
+fn a_pdf_beside_its_volumes_folder_is_named_and_becomes_no_second_volume() {
+    let memory = Memory::of("Letters/1.jpg Letters.pdf");
+    memory.set("Letters/mets.xml", mets(&[("1", &["1.jpg"])]));
+    assert_eq!(memory.run(), "Letters.pdf");
+    assert!(!memory.all().contains_key("sheets.csv"));
 }

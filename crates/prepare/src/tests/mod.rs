@@ -2,6 +2,7 @@
 
 mod layouts;
 mod model;
+mod redactions;
 mod tables;
 
 use std::collections::BTreeMap;
@@ -22,6 +23,8 @@ struct Memory {
     /// How many more changes are made before the run is killed.
     fuse: Mutex<Option<usize>>,
     remarks: Mutex<Vec<Remark>>,
+    /// For the next run.
+    keeps_named: Mutex<bool>,
 }
 
 struct Within<'a>(&'a Memory, &'a str);
@@ -65,10 +68,12 @@ impl Memory {
     fn try_run(&self) -> Option<BTreeMap<String, String>> {
         let files = self.all();
         let read = |path: &str, most| files[path].iter().copied().take(most).collect();
-        let (volumes, _) = volumes::find(&Vec::from_iter(files.keys().cloned()), read);
+        let (volumes, remarks) = volumes::find(&Vec::from_iter(files.keys().cloned()), read);
         self.remarks.lock().unwrap().clear();
+        self.remarks.lock().unwrap().extend(remarks);
+        let keeps_named = std::mem::take(&mut *self.keeps_named.lock().unwrap());
         for (root, volume) in &volumes {
-            update::update(&Within(self, root), volume, &Within(self, root)).ok()?;
+            update::update(&Within(self, root), volume, keeps_named, &Within(self, root)).ok()?;
         }
         let remarks = self.remarks.lock().unwrap();
         Some(

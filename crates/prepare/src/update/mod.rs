@@ -1,21 +1,23 @@
 //! One run in one volume. Its order makes a kill harmless at any point:
 //!
 //! 1. Outputs whose source has changed or gone are removed. That needs only the note, so a bad table cannot stop it.
-//! 2. The rows are decided. A bad table or METS ends the run here.
+//! 2. The rows are decided. A bad table or METS ends the run here. Then the [`doubts`] are noted.
 //! 3. What the rows lack is made, and outputs that no row needs are removed.
 //! 4. The table is written, and then the note.
 //!
 //! A file is removed or replaced only if it has the hash that the note has for it. The one exception is a table that
 //! staff have edited, which is rewritten with their edits if its files have changed.
 
+mod doubts;
 mod outputs;
+mod wholes;
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Mutex;
 
 use rayon::prelude::*;
-use sectionstore_client::sheets::{ABOUT, About, BadTable, Role, Sheet, TABLE, Table};
+use sectionstore_client::sheets::{ABOUT, About, BadTable, Sheet, TABLE, Table};
 
 use crate::names::{Kind, upwards};
 use crate::note::{self, Entry, Made, NOTE, Note, Seen};
@@ -51,13 +53,20 @@ struct Run<'a> {
     volume: &'a Volume,
     watcher: &'a dyn Watcher,
     note: Note,
+    keeps_named: bool,
     stock: Mutex<Stock>,
 }
 
-/// An error is one of the disk's, which has stopped the run.
-pub fn update(folder: &dyn Folder, volume: &Volume, watcher: &dyn Watcher) -> io::Result<Counts> {
+/// An error is one of the disk's, which has stopped the run. `keeps_named` ends the doubts of earlier runs.
+pub fn update(
+    folder: &dyn Folder,
+    volume: &Volume,
+    keeps_named: bool,
+    watcher: &dyn Watcher,
+) -> io::Result<Counts> {
     let noted = folder.read(NOTE)?.unwrap_or_default();
-    let run = Run { folder, volume, watcher, note: Note::parse(&noted), stock: Mutex::default() };
+    let note = Note::parse(&noted);
+    let run = Run { folder, volume, watcher, note, keeps_named, stock: Mutex::default() };
     run.sweep()?;
     if let Some(entries) = run.renew()? {
         match note::lines(entries) {
@@ -102,8 +111,12 @@ impl Run<'_> {
             return Ok(None);
         };
         let about = self.write_about(&proposal.about)?;
-        let Some((mut rows, known)) = self.decide(proposal, staffs) else { return Ok(None) };
-        self.name_unredacted(old.as_deref().unwrap_or_default(), &known);
+        let earlier = Table::parse(old.as_deref().unwrap_or_default()).unwrap_or_default().sheets;
+        let Some((mut rows, known, wholes)) = self.decide(proposal, staffs, &earlier) else {
+            return Ok(None);
+        };
+        let sheets = Vec::from_iter(earlier.iter().chain(rows.rows.iter().map(|it| &it.sheet)));
+        let doubts = self.doubt(&sheets, &wholes)?;
         if let Err(why) =
             rows.write().map(drop).or_else(|why| rows.rows.is_empty().then_some(()).ok_or(why))
         {
@@ -128,7 +141,7 @@ impl Run<'_> {
         let barred = stock.barred.iter().filter_map(|(path, it)| Some((path, it.as_ref()?)));
         let made = stock.current.iter().map(|(path, it)| (path, &it.0)).chain(barred);
         let made = made.map(|(path, it)| Entry::Made(path.clone(), it.clone()));
-        Ok(Some(about.into_iter().chain(written).chain(seen).chain(made).collect()))
+        Ok(Some(about.into_iter().chain(written).chain(seen).chain(doubts).chain(made).collect()))
     }
 
     fn propose(&self) -> Option<Proposal> {
@@ -161,12 +174,13 @@ impl Run<'_> {
         Some(proposal)
     }
 
-    /// The rows, as yet without outputs. None if the table is refused.
+    /// The rows, as yet without outputs, and the PDFs that hold, or have held, the whole volume. None if the table is refused.
     fn decide(
         &self,
-        Proposal { sheets, mut remarks, .. }: Proposal,
+        Proposal { sheets, mut remarks, loose, .. }: Proposal,
         staffs: Option<Rows>,
-    ) -> Option<(Rows, Known)> {
+        earlier: &[Sheet],
+    ) -> Option<(Rows, Known, Vec<String>)> {
         let files = &self.volume.files;
         let mut wanted = BTreeSet::from_iter(sheets.iter().flat_map(Sheet::forms).map(|it| it.1));
         wanted.extend(staffs.iter().flat_map(Rows::paths).filter(|it| files.contains(*it)));
@@ -178,10 +192,16 @@ impl Run<'_> {
                 facts.map_err(|why| self.problem(path, format!("cannot be read: {why}"))).ok()?,
             ))
         };
-        let known: Known = wanted.par_iter().filter_map(examine).collect();
+        let mut known: Known = wanted.par_iter().filter_map(examine).collect();
         let mut rows = Rows::proposed(sheets, &known);
+        let wholes = self.find_wholes(&loose, (&rows, earlier), &mut known);
+        remarks.retain(|it| !wholes.contains_key(&it.path));
+        let gone = wholes::shared(earlier)
+            .into_iter()
+            .filter(|it| Kind::of(it) == Kind::Pdf && !files.contains(*it));
+        let paths = Vec::from_iter(wholes.keys().cloned().chain(gone.map(String::from)));
         if let Some(mut staffs) = staffs {
-            let dropped = staffs.merge(rows, (files, &known), &self.note.seen);
+            let dropped = staffs.merge(rows, (files, &known, &paths), &self.note.seen);
             if dropped.len() > MOST_DROPPED {
                 let why = format!(
                     "would lose {} rows, from {:?} on, as their scans have gone: put those back, or \
@@ -193,6 +213,10 @@ impl Run<'_> {
                 return None;
             }
             rows = staffs;
+            // What staff have taken out stays out.
+            let is_new =
+                |path| self.note.seen.get(path).is_none_or(|it| it.listed == 0 || it.has_gone);
+            wholes.iter().filter(|it| is_new(it.0)).for_each(|it| wholes::state(&mut rows, it));
             let named = rows.paths();
             // Their table has the last word on the pages.
             remarks.retain(|it| !named.contains(&*it.path) && !self.volume.mets.contains(&it.path));
@@ -203,34 +227,11 @@ impl Run<'_> {
             let dropped =
                 dropped.iter().map(|it| format!("loses the row {it:?}, as its scan has gone"));
             remarks.extend(dropped.map(|it| Remark::notice(TABLE, it)));
+        } else {
+            wholes.iter().for_each(|it| wholes::state(&mut rows, it));
         }
         remarks.into_iter().for_each(|it| self.watcher.remark(it));
-        Some((rows, known))
-    }
-
-    /// Forms that came with an export are not ours to replace, so staff must hear of them, once.
-    fn name_unredacted(&self, old: &[u8], known: &Known) {
-        let (seen, mut named) = (&self.note.seen, HashSet::new());
-        let hashes = HashSet::<_>::from_iter(known.values().map(|it| &it.hash));
-        let is_same = |path: &str| Some(seen.get(path)?.hash == known.get(path)?.hash);
-        let fate = |path: &str| match self.volume.files.contains(path) {
-            true => (is_same(path) == Some(false)).then_some("changed"),
-            false => (!hashes.contains(&seen.get(path)?.hash)).then_some("gone"),
-        };
-        for sheet in &Table::parse(old).unwrap_or_default().sheets {
-            let mut scans =
-                sheet.forms().filter(|it| it.0 != Role::Thumbnail && Kind::of(it.1) <= Kind::Pdf);
-            let Some((scan, what)) = scans.find_map(|it| Some((it.1, fate(it.1)?))) else {
-                continue;
-            };
-            let text = format!(
-                "is as it was, while {scan:?} has {what}. If that was a redaction, redact or delete \
-                 this too. This is said only once"
-            );
-            let same = sheet.forms().filter(|it| is_same(it.1) == Some(true));
-            same.filter(|it| named.insert(it.1.to_owned()))
-                .for_each(|it| self.problem(it.1, &text));
-        }
+        Some((rows, known, paths))
     }
 
     /// Notes that files come and go before the table says so. Else, after a kill, a file that the table names could

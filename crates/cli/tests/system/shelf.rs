@@ -1,0 +1,89 @@
+//! Exports of five programs and a PDF go from `prepare` through `put` to a reader's hit on the right sheet.
+
+use std::fs;
+
+use anyhow::{Result, ensure};
+use sectionstore_lab::{Network, wait_for};
+use serde_json::Value;
+
+use crate::BINARY;
+use crate::browser::Browser;
+use crate::reading::{ENTER, IMAGE};
+use crate::shell::Shell;
+
+fn prepared_shelf(network: &Network) -> Result<Shell> {
+    let (shell, script) =
+        (Shell::of(network), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/system/shelf.py"));
+    shell.script(&format!("python3 {script:?}; sectionstore prepare shelf"))?;
+    Ok(shell)
+}
+
+#[test]
+fn a_word_in_any_export_leads_to_its_own_sheet() -> Result<()> {
+    let network = Network::start(BINARY, "--nodes 5 --elders 4")?;
+    let (shell, url) = (prepared_shelf(&network)?, &network.dev()?.gateways[0].url);
+    shell.script("cd shelf/batch*; sha256sum -c manifest-sha256.txt")?;
+    let shelf = format!("{url}/a/{}/", shell.script("sectionstore put shelf")?.trim());
+    let sheets: Vec<Value> = serde_json::from_slice(&fs::read(shell.path("expected.json"))?)?;
+    assert_eq!(sheets.len(), 17);
+    let browser = Browser::new(360, 740)?;
+    for sheet in sheets {
+        let [word, label, title] = ["word", "label", "title"].map(|it| sheet[it].as_str().unwrap());
+        let hits = wait_for("a complete search", || {
+            let said = shell
+                .script(&format!("curl -fsG {shelf} -d json --data-urlencode search={word}"))?;
+            let answer: Value = serde_json::from_str(&said)?;
+            ensure!(answer["complete"] == true, "{answer}");
+            Ok(answer["hits"].as_array().unwrap().clone())
+        })?;
+        let found =
+            hits.iter().map(|it| ["label", "title"].map(|of| it[of].as_str().unwrap_or_default()));
+        assert_eq!(Vec::from_iter(found), [[label, title]], "{word}");
+
+        browser.open(&shelf)?;
+        browser.eval("document.querySelector('[name=search]').focus()")?;
+        browser.press(&format!("{word}{ENTER}"))?;
+        browser
+            .until("location.search.includes('search=') && document.readyState == 'complete'")?;
+        browser.click("main a[href*='?view']")?;
+        browser
+            .until(&format!("document.querySelector('#transcript mark')?.innerText == {word:?}"))?;
+        browser.until(&format!("{IMAGE}.complete && {IMAGE}.naturalWidth > 0"))?;
+        let grey = browser.eval(&format!(
+            "(c => (c.drawImage({IMAGE}, 0, 0), c.getImageData(9, 9, 1, 1).data[1]))\
+             (document.createElement('canvas').getContext('2d'))"
+        ))?;
+        assert!(
+            grey.as_u64().unwrap().abs_diff(sheet["grey"].as_u64().unwrap()) < 5,
+            "{sheet}: {grey}"
+        );
+    }
+    browser.look("sheet-of-a-pdf")
+}
+
+#[test]
+fn put_refuses_an_exports_own_forms_of_a_redacted_master_until_staff_decide() -> Result<()> {
+    let network = Network::start(BINARY, "--nodes 5 --elders 4")?;
+    let shell = prepared_shelf(&network)?;
+    // This export has every form, so nothing is made of its masters.
+    let link = shell.script("sectionstore put shelf/Ł*")?;
+    shell.script(&format!("sectionstore get {} -o v", link.trim()))?;
+    assert_eq!(shell.script("sectionstore put v")?, link);
+    shell.script("vips black v/tif/00000002.tif 300 400")?;
+    shell.refuses("put v", "\"tif/00000002.tif\" has changed since");
+    for _ in 0..2 {
+        let said = shell.script("! sectionstore prepare v 2>&1")?;
+        assert!(said.contains("księga.pdf") && said.contains("the 6 problems"), "{said}");
+        shell.refuses("put v", "may show what has been redacted");
+    }
+    shell.script("rm -r v/download v/jpgs/*/00000002.*; ! sectionstore prepare v")?;
+    shell.refuses("put v", "\"ocr/00000002.xml\" may show");
+    shell.script(
+        "sectionstore prepare v --keep-named; sectionstore prepare v; sectionstore put v",
+    )?;
+    assert_eq!(
+        shell.script("vips max v/sheets.files/images/tif/00000002.tif.jpg")?.parse::<f64>()?,
+        0.0
+    );
+    Ok(())
+}

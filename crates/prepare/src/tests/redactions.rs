@@ -1,0 +1,114 @@
+//! Forms that are not ours to redact: an export's own, and the whole volume's PDF.
+
+use super::layouts::mets;
+use super::{Memory, TABLE};
+
+fn prepared(paths: &str) -> Memory {
+    let memory = Memory::of(paths);
+    memory.set("all.pdf", "one|two|three");
+    assert_eq!(memory.run(), "");
+    memory
+}
+
+fn rename(memory: &Memory, from: &str, to: &str) {
+    memory.set(to, memory.take(from).unwrap());
+}
+
+fn edit(memory: &Memory, change: impl Fn(&str) -> Option<String>) {
+    memory.set(TABLE, Vec::from_iter(memory.text(TABLE).lines().filter_map(change)).join("\r\n"));
+}
+
+#[test]
+fn an_exports_own_forms_fail_every_run_until_each_changes_or_goes() {
+    let memory = prepared("tif/{1,2,3}.tif jpg/{1,2,3}.jpg ocr/1.txt");
+    memory.set("tif/1.tif", "redacted");
+    memory.take("tif/2.tif");
+    for _ in 0..2 {
+        assert_eq!(memory.run(), "all.pdf jpg/1.jpg jpg/2.jpg ocr/1.txt");
+    }
+    memory.set("jpg/1.jpg", "redacted too");
+    rename(&memory, "ocr/1.txt", "ocr/01.txt");
+    assert_eq!(memory.run(), "all.pdf jpg/2.jpg ocr/01.txt");
+    memory.set("all.pdf", "black|three");
+    memory.take("jpg/2.jpg");
+    assert_eq!(memory.run(), "ocr/01.txt");
+    memory.take("ocr/01.txt");
+    assert_eq!(memory.run(), "");
+}
+
+#[test]
+fn staff_can_keep_only_the_forms_that_a_run_has_named() {
+    let memory = prepared("{1,2}.{tif,txt}");
+    memory.set("1.tif", "corrected");
+    assert_eq!(memory.run(), "1.txt");
+    memory.set("2.tif", "redacted");
+    for left in ["2.txt", ""] {
+        *memory.keeps_named.lock().unwrap() = true;
+        assert_eq!([memory.run(), memory.run()], [left; 2]);
+    }
+}
+
+#[test]
+fn neither_a_kill_nor_a_lost_table_or_row_lets_an_unredacted_form_pass() {
+    for (fuse, loss) in (1..16).flat_map(|fuse| [0, 1, 2].map(|loss| (fuse, loss))) {
+        let memory = prepared("{a,b,c}.{tif,txt}");
+        memory.set("b.tif", "redacted");
+        if loss == 1 {
+            memory.take(TABLE);
+        } else if loss == 2 {
+            memory.take("b.tif");
+            edit(&memory, |it| (!it.starts_with("b,")).then(|| it.into()));
+        }
+        *memory.fuse.lock().unwrap() = Some(fuse);
+        memory.try_run();
+        *memory.fuse.lock().unwrap() = None;
+        assert_eq!([memory.run(), memory.run()], ["all.pdf b.txt"; 2], "{fuse}, {loss}");
+    }
+}
+
+#[test]
+fn a_pdf_with_a_page_for_each_sheet_is_a_form_of_all_and_stays_so() {
+    for is_edited in [false, true] {
+        let memory = Memory::of("{1,2,3}.tif");
+        memory.set("guide.pdf", "one|two|three|four");
+        memory.run();
+        if is_edited {
+            edit(&memory, |it| Some(it.into()));
+        }
+        memory.set("all.pdf", "one|two|three");
+        assert_eq!(memory.run(), "");
+        assert_eq!(memory.rows(""), [1, 2, 3].map(|it| format!("{it}: {it}.tif all.pdf")));
+        memory.take("2.tif");
+        rename(&memory, "all.pdf", "book.pdf");
+        assert_eq!(memory.run(), "book.pdf");
+        assert_eq!(memory.rows(""), ["1: 1.tif book.pdf", "3: 3.tif book.pdf"]);
+        edit(&memory, |it| Some(it.replace("book.pdf", "")));
+        memory.run();
+        assert_eq!(memory.rows(""), ["1: 1.tif", "3: 3.tif"]);
+    }
+}
+
+#[test]
+fn a_change_to_the_volumes_pdf_puts_no_sheet_in_doubt() {
+    let memory = prepared("{1,2,3}.tif");
+    memory.set("all.pdf", "one|black|three");
+    assert_eq!(memory.run(), "");
+    memory.take("all.pdf");
+    assert_eq!(memory.run(), "");
+}
+
+#[test]
+fn a_pdf_that_mets_names_is_a_form_of_the_sheets_of_that_mets() {
+    let memory = Memory::of("bagit.txt data/{a,b}/{1,2}.tif");
+    let text = mets(&[("1", &["1.tif"]), ("2", &["2.tif"])]);
+    let whole =
+        "<file ID='all'><FLocat href='https://archive.example/the%20issue.pdf'/></file></fileSec>";
+    memory.set("data/a/mets.xml", text.replace("</fileSec>", whole));
+    memory.set("data/b/mets.xml", text);
+    for issue in ["a", "b"] {
+        memory.set(&format!("data/{issue}/the issue.pdf"), "cover|one|two");
+    }
+    assert_eq!(memory.run(), "");
+    let has_it = memory.rows("").into_iter().map(|it| it.ends_with("issue.pdf"));
+    assert_eq!(Vec::from_iter(has_it), [true, true, false, false]);
+}
