@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
-use sectionstore_client::Listing;
-use sectionstore_prepare::{Outdated, Remark, Summary, Survey, Watcher};
+use sectionstore_client::{Listing, spelling};
+use sectionstore_prepare::{Inspection, Remark, Summary, Survey, Watcher};
 
 use crate::console::{self, Console, count, note, program, quoted};
 
@@ -71,25 +71,29 @@ fn cache() -> Option<PathBuf> {
     dirs::cache_dir().map(|it| it.join("sectionstore").join("prepare"))
 }
 
-/// Refuses JPEGs and texts from before a redaction, and points out scans that readers could not see.
+/// Refuses JPEGs and texts from before a redaction, and points out tables and scans that readers could not use.
 pub async fn check(path: &Path, listing: &Listing) -> Result<()> {
     let (mut survey, top) = (Survey::default(), path.to_owned());
     listing.for_each_file(|path| survey.add(path));
     let (unseen, command) = (survey.unseen(), format!("`{} prepare {}`", program(), quoted(path)));
-    let look = move || sectionstore_prepare::outdated(&top, &survey, cache().as_deref());
-    let outdated = tokio::task::spawn_blocking(look).await?;
-    let Outdated { changed, gone, doubted } =
-        outdated.context("cannot check what prepare has made")?;
-    if let Some(first) = changed.first() {
-        bail!("not saved: {first:?} has changed since it was prepared, so run {command}");
+    let look = move || sectionstore_prepare::inspect(&top, &survey, cache().as_deref());
+    let found = tokio::task::spawn_blocking(look).await?;
+    let Inspection { outdated, doubted, bad_tables, mut named } =
+        found.context("cannot check what prepare has made")?;
+    if let Some(first) = outdated.first() {
+        bail!("not saved: {first:?} has changed or gone since it was prepared, so run {command}");
     } else if let Some(first) = doubted.first() {
         bail!(
             "not saved: {first:?} may show what has been redacted in another form of its sheet, so run {command}"
         );
-    } else if let Some(first) = gone.first() {
+    }
+    listing.for_each_file(|path| _ = named.remove(&*spelling::canonical(path)));
+    let cost = "Readers will get the volume as plain files, and a takedown will not take a sheet's other forms.";
+    if let Some((table, why)) = bad_tables.first_key_value() {
+        note(format_args!("warning: {table:?} cannot be used, as {why}. {cost}"));
+    } else if let Some(first) = named.first() {
         note(format_args!(
-            "warning: {first:?} has gone, but its other forms are saved. If they must go too, \
-             run {command} first."
+            "warning: {first:?} is in its volume's sheets.csv, but is not saved. {cost}"
         ));
     } else if unseen > 0 {
         note(format_args!(

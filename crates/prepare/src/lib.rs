@@ -25,7 +25,7 @@ mod volumes;
 
 use std::io;
 
-pub use real::{Outdated, Summary, outdated, prepare};
+pub use real::{Inspection, Summary, inspect, prepare};
 use sectionstore_client::sheets::MADE;
 use serde::{Deserialize, Serialize};
 pub use volumes::Survey;

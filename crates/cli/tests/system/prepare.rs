@@ -154,7 +154,7 @@ fn put_saves_nothing_from_before_a_redaction_nor_from_a_killed_run() -> Result<(
     shell.script(&format!(
         "{prepare}; {prepare}; touch -r v/1.tif black.tif; cp -p black.tif v/1.tif"
     ))?;
-    shell.refuses("put v", "\"1.tif\" has changed since");
+    shell.refuses("put v", "\"1.tif\" has changed or gone since");
 
     // This `vips` waits until its caller has gone.
     shell.script("mkdir slow")?;
@@ -177,7 +177,7 @@ fn put_saves_nothing_from_before_a_redaction_nor_from_a_killed_run() -> Result<(
     assert!(!said.contains("prepare"), "{said}");
     // The note comes with the volume.
     shell.script("rm -r v; sectionstore get sample/volume -o v; rm v/2.tif")?;
-    assert!(shell.script("sectionstore put v 2>&1")?.contains("warning: \"2.tif\" has gone"));
+    shell.refuses("put v", "\"2.tif\" has changed or gone since");
     assert_eq!(shell.json("prepare v")?["removed"], 2);
     assert_eq!(look(&shell, "thumbnails/1.tif.jpg")?.2, 0.0);
     guide.finish();

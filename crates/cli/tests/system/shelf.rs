@@ -70,7 +70,7 @@ fn put_refuses_an_exports_own_forms_of_a_redacted_master_until_staff_decide() ->
     shell.script(&format!("sectionstore get {} -o v", link.trim()))?;
     assert_eq!(shell.script("sectionstore put v")?, link);
     shell.script("vips black v/tif/00000002.tif 300 400")?;
-    shell.refuses("put v", "\"tif/00000002.tif\" has changed since");
+    shell.refuses("put v", "\"tif/00000002.tif\" has changed or gone since");
     for _ in 0..2 {
         let said = shell.script("! sectionstore prepare v 2>&1")?;
         assert!(said.contains("księga.pdf") && said.contains("the 6 problems"), "{said}");
@@ -85,5 +85,19 @@ fn put_refuses_an_exports_own_forms_of_a_redacted_master_until_staff_decide() ->
         shell.script("vips max v/sheets.files/images/tif/00000002.tif.jpg")?.parse::<f64>()?,
         0.0
     );
+    Ok(())
+}
+
+#[test]
+fn put_warns_of_a_table_that_readers_could_not_use() -> Result<()> {
+    let network = Network::start(BINARY, "--nodes 5 --elders 4")?;
+    let shell = prepared_shelf(&network)?;
+    assert!(!shell.script("sectionstore put shelf 2>&1")?.contains("warning"));
+    let said = shell.script("sectionstore put shelf --exclude '*.tif' 2>&1")?;
+    assert!(said.contains(".tif\" is in its volume's sheets.csv, but is not saved"), "{said}");
+    // As a spreadsheet saves it by default on Windows.
+    let said = shell
+        .script(r"sed -i 's/^1r/T\xfcr/' shelf/PPN7351/sheets.csv; sectionstore put shelf 2>&1")?;
+    assert!(said.contains("warning: \"PPN7351/sheets.csv\" cannot be used"), "{said}");
     Ok(())
 }

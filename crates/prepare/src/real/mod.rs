@@ -1,6 +1,7 @@
 //! A run on a real disk: all volumes of a tree at once, on all cores.
 
 mod disk;
+mod inspection;
 mod probe;
 mod stamps;
 mod tools;
@@ -16,13 +17,12 @@ use sectionstore_client::sheets::TABLE;
 use serde::Serialize;
 
 use self::disk::Disk;
-use self::stamps::Stamps;
+pub use self::inspection::{Inspection, inspect};
 use self::tools::Tools;
-use crate::names::{Kind, Words, join, upwards};
-use crate::note::{NOTE, Note};
-use crate::rows::is_output;
+use crate::names::{Words, join, upwards};
+use crate::note::NOTE;
 use crate::update::{Counts, update};
-use crate::volumes::{self, BAG, Survey, Volume};
+use crate::volumes::{self, BAG, Volume};
 use crate::{Remark, Watcher};
 
 /// The limit for files that are read whole. The METS of 20,000 pages has some 30 MB.
@@ -151,46 +151,6 @@ impl Watcher for Part<'_> {
         self.watcher.remark(remark.clone());
         self.summary.lock().expect("a panic ends the program").remarks.push(remark);
     }
-}
-
-/// The scans that are no longer as `prepare` has seen them.
-#[derive(Debug, Default)]
-#[allow(missing_docs)]
-pub struct Outdated {
-    pub changed: BTreeSet<String>,
-    pub gone: BTreeSet<String>,
-    /// The forms that it has named as perhaps unredacted, and that are still as they were.
-    pub doubted: BTreeSet<String>,
-}
-
-/// Looks at the volumes that `survey` has found below `top`, and changes nothing there.
-pub fn outdated(top: &Path, survey: &Survey, cache: Option<&Path>) -> io::Result<Outdated> {
-    let mut outdated = Outdated::default();
-    for root in &survey.prepared {
-        let folder = disk::real_path(&top.join(root))?;
-        let (note, stamps) =
-            (Note::parse(&read(&folder.join(NOTE), MOST_BYTES)?), Stamps::load(&folder, cache));
-        let files = BTreeSet::from_iter(disk::list(&folder)?.0);
-        let made = note.made.iter().filter(|it| files.contains(it.0) && is_output(it.0));
-        let made =
-            made.filter_map(|(_, made)| Some((&made.last()?.source, &made.last()?.source_hash)));
-        // An export may bring all its forms, so that nothing is made of its masters.
-        let scans = note.seen.iter().filter(|it| Kind::of(it.0) <= Kind::Pdf);
-        let scans = made.chain(scans.map(|(path, it)| (path, &it.hash)));
-        let doubts = note.doubts.iter().filter(|it| files.contains(it.0));
-        let doubts = doubts.filter(|(path, it)| stamps.hash(path).is_ok_and(|now| now == it.hash));
-        outdated.doubted.extend(doubts.map(|it| join(root, it.0)));
-        let (there, gone) = BTreeSet::from_iter(scans)
-            .into_iter()
-            .partition::<Vec<_>, _>(|it| files.contains(it.0));
-        outdated.gone.extend(gone.into_iter().map(|it| join(root, it.0)));
-        let has_changed =
-            |(path, hash): &(&String, &String)| stamps.hash(path).is_ok_and(|it| it != **hash);
-        outdated
-            .changed
-            .par_extend(there.into_par_iter().filter(has_changed).map(|it| join(root, it.0)));
-    }
-    Ok(outdated)
 }
 
 /// Whether the file at `path` is there, and is no link, pipe or device.

@@ -1,0 +1,68 @@
+//! What `put` must know of prepared volumes before it saves them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::Path;
+
+use rayon::prelude::*;
+use sectionstore_client::sheets::{BadTable, TABLE, Table};
+use sectionstore_client::spelling;
+
+use super::stamps::Stamps;
+use super::{MOST_BYTES, disk, read};
+use crate::names::{Kind, join};
+use crate::note::{NOTE, Note};
+use crate::rows::is_output;
+use crate::volumes::Survey;
+
+/// What is amiss in the volumes of a tree. Paths start from its top.
+#[derive(Debug, Default)]
+pub struct Inspection {
+    /// The scans that have changed or gone since they were prepared.
+    pub outdated: BTreeSet<String>,
+    /// The forms that `prepare` has named as perhaps unredacted, and that are still as they were.
+    pub doubted: BTreeSet<String>,
+    /// The tables that readers could not use.
+    pub bad_tables: BTreeMap<String, BadTable>,
+    /// The files that the other tables name, in their canonical spellings.
+    pub named: BTreeSet<String>,
+}
+
+/// Looks at the volumes that `survey` has found below `top`, and changes nothing there.
+pub fn inspect(top: &Path, survey: &Survey, cache: Option<&Path>) -> io::Result<Inspection> {
+    let mut found = Inspection::default();
+    for root in &survey.prepared {
+        let folder = disk::real_path(&top.join(root))?;
+        let note = Note::parse(&read(&folder.join(NOTE), MOST_BYTES)?);
+        let (stamps, files) =
+            (Stamps::load(&folder, cache), BTreeSet::from_iter(disk::list(&folder)?.0));
+        // Of a file that cannot be read, `put` will say so itself.
+        let has = |path: &str, hash: &str| {
+            files.contains(path) && stamps.hash(path).ok().is_none_or(|it| it == hash)
+        };
+        let made = note.made.iter().filter(|it| files.contains(it.0) && is_output(it.0));
+        let made =
+            made.filter_map(|(_, made)| Some((&made.last()?.source, &made.last()?.source_hash)));
+        // An export may bring all its forms, so that nothing is made of its masters.
+        let scans = note.seen.iter().filter(|it| Kind::of(it.0) <= Kind::Pdf);
+        let scans = BTreeSet::from_iter(made.chain(scans.map(|(path, it)| (path, &it.hash))));
+        found.outdated.par_extend(
+            scans.into_par_iter().filter(|it| !has(it.0, it.1)).map(|it| join(root, it.0)),
+        );
+        // One that has gone may only have a new name.
+        let doubts =
+            note.doubts.iter().filter(|(path, it)| !files.contains(*path) || has(path, &it.hash));
+        found.doubted.extend(doubts.map(|it| join(root, it.0)));
+        match read(&folder.join(TABLE), MOST_BYTES).map(|it| Table::parse(&it)) {
+            Ok(Ok(table)) => {
+                let forms = table.sheets.iter().flat_map(|it| it.forms());
+                found
+                    .named
+                    .extend(forms.map(|it| spelling::canonical(&join(root, it.1)).into_owned()));
+            }
+            Ok(Err(why)) => _ = found.bad_tables.insert(join(root, TABLE), why),
+            Err(_) => {}
+        }
+    }
+    Ok(found)
+}
