@@ -195,11 +195,20 @@ def tesseract() -> None:
     pdf(home / "tout.pdf", sheets)
 
 
+def tesseract_of_many_pages() -> None:
+    home = SHELF / "Brev"
+    write(home / "About.txt", "Title: Brev fra Ålesund\n")
+    sheets = [Sheet("Brev fra Ålesund", *it) for it in [("1", "klippfisk"), ("2", "fyrtårn")]]
+    Path("pages.pgm").write_bytes(b"P5 300 800 255\n" + b"".join(bytes([it.grey]) * 120_000 for it in sheets))
+    vips("tiffsave", "pages.pgm", home / "brev.tif", "--page-height", 400)
+    write(home / "brev.txt", "\f".join(f"Anno 1788\n{it.word}\n" for it in sheets))
+
+
 def pdf_alone() -> None:
     write(SHELF / "Minutes/About.txt", "Title: Vestry minutes\n")
     pdf(SHELF / "Minutes/1788.pdf", [Sheet("Vestry minutes", *it) for it in [("1", "sexton"), ("2", "belfry")]])
 
 
-for export in [goobi, dfg, transkribus, chronicling_america, tesseract, pdf_alone]:
+for export in [goobi, dfg, transkribus, chronicling_america, tesseract, tesseract_of_many_pages, pdf_alone]:
     export()
 Path("expected.json").write_text(json.dumps(EXPECTED))

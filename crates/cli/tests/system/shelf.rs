@@ -25,7 +25,7 @@ fn a_word_in_any_export_leads_to_its_own_sheet() -> Result<()> {
     shell.script("cd shelf/batch*; sha256sum -c manifest-sha256.txt")?;
     let shelf = format!("{url}/a/{}/", shell.script("sectionstore put shelf")?.trim());
     let sheets: Vec<Value> = serde_json::from_slice(&fs::read(shell.path("expected.json"))?)?;
-    assert_eq!(sheets.len(), 17);
+    assert_eq!(sheets.len(), 19);
     let browser = Browser::new(360, 740)?;
     for sheet in sheets {
         let [word, label, title] = ["word", "label", "title"].map(|it| sheet[it].as_str().unwrap());
@@ -45,7 +45,7 @@ fn a_word_in_any_export_leads_to_its_own_sheet() -> Result<()> {
         browser.press(&format!("{word}{ENTER}"))?;
         browser
             .until("location.search.includes('search=') && document.readyState == 'complete'")?;
-        browser.click("main a[href*='?view']")?;
+        browser.click("main a[href*='?view']:not([aria-hidden])")?;
         browser
             .until(&format!("document.querySelector('#transcript mark')?.innerText == {word:?}"))?;
         browser.until(&format!("{IMAGE}.complete && {IMAGE}.naturalWidth > 0"))?;
@@ -58,7 +58,8 @@ fn a_word_in_any_export_leads_to_its_own_sheet() -> Result<()> {
             "{sheet}: {grey}"
         );
     }
-    browser.look("sheet-of-a-pdf")
+    browser.shows("Image JPG, ")?;
+    browser.look("sheet-of-a-shelf")
 }
 
 #[test]

@@ -108,8 +108,9 @@ fn each_page_of_a_file_is_a_sheet_with_its_own_text() {
     let memory = Memory::default();
     memory.set("deed.tif", "one|two");
     memory.set("deed.txt", "first|second");
+    memory.set("deed.pdf", "fir st|sec ond");
     assert_eq!(memory.run(), "");
-    assert_eq!(memory.rows(""), ["1: deed.tif deed.txt", "2: deed.tif deed.txt"]);
+    assert_eq!(memory.rows(""), [1, 2].map(|it| format!("{it}: deed.tif deed.pdf deed.txt")));
     assert_eq!(memory.text("sheets.files/texts/deed.txt.0002.txt"), "Text second");
 }
 

@@ -126,8 +126,10 @@ impl Run<'_> {
             let is_plain = page.is_some() && names::extension(it).eq_ignore_ascii_case("txt");
             (is_plain || Kind::of(it) == Kind::Pdf) && pages(known, it) == Some(count)
         };
+        // A PDF of OCR loses the lines of the plain text.
+        let sources = sheet.master.iter().chain(&sheet.others).filter(has_the_text);
         if let (None, Some(source)) =
-            (&sheet.text, sheet.master.iter().chain(&sheet.others).find(has_the_text))
+            (&sheet.text, sources.min_by_key(|it| Kind::of(it) == Kind::Pdf))
         {
             sheet.text =
                 self.obtain(Product::Text, (source, *page), (source, &known[source], *page))?;

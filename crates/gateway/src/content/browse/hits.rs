@@ -83,7 +83,10 @@ async fn find(
         volumes.meet(&Vec::from_iter(next.iter().map(whole))).await?;
         for hit in next {
             let sheet = volumes.sheet_of(&whole(&hit));
-            if sheet.as_ref().is_some_and(|it| volumes.is_taken_down(it)) {
+            if sheet.as_ref().is_some_and(|it| volumes.is_taken_down(it))
+                || !hit.snippet.is_empty()
+                    && volumes.repeats(&whole(&hit), |it| sheets.contains_key(it))
+            {
                 continue;
             }
             let place = sheet.map(|it| *sheets.entry(it).or_insert(found.len()));
@@ -98,7 +101,7 @@ async fn find(
     let found = Vec::from_iter(found.into_iter().take(end).skip(end - HITS_PER_PAGE));
     let paths = Vec::from_iter(found.iter().map(whole));
     // Only names can tell the scan of a file that no table states.
-    let loose = Vec::from_iter(paths.iter().filter(|it| volumes.sheet_of(it).is_none()).cloned());
+    let loose = Vec::from_iter(paths.iter().filter(|it| volumes.stated(it).is_none()).cloned());
     let (shown, mut scans) = tokio::join!(volumes.show(&paths), scans_of(&top, &loose));
     let hits = found.into_iter().zip(paths).zip(shown);
     let hits = hits.map(|((file, path), shown)| Hit { file, scan: scans.remove(&path), shown });

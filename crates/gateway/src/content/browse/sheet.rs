@@ -190,7 +190,8 @@ fn download(form: &Form, folder: &str) -> Markup {
         Role::Text => "Text",
         Role::Thumbnail | Role::Other => form.path,
     };
-    let kind = split(form.name()).1.get(1..).map(str::to_ascii_uppercase);
+    // A JPEG of a TIFF may be called `7.tif.jpg`.
+    let kind = split(form.name()).1.rsplit_once('.').map(|it| it.1.to_ascii_uppercase());
     html! {
         li {
             a href={ (folder) (form.href()) } download { span .spoken { "Download " } bdi { (what) } } " "

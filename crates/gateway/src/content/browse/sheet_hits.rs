@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use futures_util::future::{join_all, try_join_all};
-use sectionstore_client::sheets::Belonging;
+use sectionstore_client::sheets::{Belonging, Volume};
 
 use super::sheets::Sheets;
 use super::{PageRequest, optional};
@@ -71,11 +71,30 @@ impl<'a> Volumes<'a> {
         self.met.get(folder_of(path))?.as_ref()
     }
 
+    /// The volume whose table names the file, with its folder and the places of the file's sheets.
+    pub fn stated(&self, path: &str) -> Option<(&Volume, &String, &[usize])> {
+        let found = self.volume_of(path)?;
+        let volume = found.volume.as_ref().ok()?;
+        let places = volume.sheets_of(path.strip_prefix(&found.path(""))?);
+        (!places.is_empty()).then_some((volume, &found.folder, places))
+    }
+
     /// The same for all forms of one sheet. A file of many sheets has none, and is a hit of its own.
     pub fn sheet_of(&self, path: &str) -> Option<SheetPlace> {
-        let found = self.volume_of(path)?;
-        let places = found.volume.as_ref().ok()?.sheets_of(path.strip_prefix(&found.path(""))?);
-        (places.len() == 1).then(|| (found.folder.clone(), places[0]))
+        let (_, folder, places) = self.stated(path)?;
+        (places.len() == 1).then(|| (folder.clone(), places[0]))
+    }
+
+    /// Whether a text of many sheets adds nothing: each of them has a text of its own, and one `is_a_hit` already.
+    pub fn repeats(&self, path: &str, is_a_hit: impl Fn(&SheetPlace) -> bool) -> bool {
+        self.stated(path).is_some_and(|(volume, folder, places)| {
+            let has_its_own = |at: &usize| {
+                volume.sheets[*at].text.as_ref().is_some_and(|it| volume.sheets_of(it).len() == 1)
+            };
+            places.len() > 1
+                && places.iter().all(has_its_own)
+                && places.iter().any(|at| is_a_hit(&(folder.clone(), *at)))
+        })
     }
 
     /// A text that is still served shows the words of its scan, so it is no hit either.
