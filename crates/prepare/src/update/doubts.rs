@@ -85,12 +85,15 @@ impl Run<'_> {
             let keys = [split(path).0, stem(path)].map(|it| Words::of(it).key);
             namesakes.entry(keys).or_default().push(&**path);
         }
-        groups.extend(namesakes.into_values().map(|mut forms| {
-            let scans =
-                forms.iter().copied().filter(|it| is_scan(it) && !stated.contains(it)).collect();
-            forms.extend(wholes.iter().map(|it| &**it));
-            Group { forms, scans }
-        }));
+        for mut forms in namesakes.into_values() {
+            let scans = Vec::from_iter(
+                forms.iter().copied().filter(|it| !stated.contains(it) && is_scan(it)),
+            );
+            if !scans.is_empty() {
+                forms.extend(wholes.iter().map(|it| &**it));
+                groups.push(Group { forms, scans });
+            }
+        }
         groups
     }
 }

@@ -38,9 +38,8 @@ impl Run<'_> {
             let count =
                 |folder| proposed.rows.iter().filter(|it| is_below(&it.sheet, folder)).count();
             let place = upwards(split(path).0).map(|it| (it, count(it))).find(|it| it.1 > 0);
-            let (Some((folder, count)), Ok(facts)) = (place, self.folder.examine(path)) else {
-                continue;
-            };
+            let Some((folder, count @ 2..)) = place else { continue };
+            let Ok(facts) = self.folder.examine(path) else { continue };
             let is_it = |of: &&str| {
                 of == path || self.note.seen.get(*of).is_some_and(|it| it.hash == facts.hash)
             };
