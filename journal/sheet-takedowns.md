@@ -19,7 +19,7 @@ A denial deletes nothing and already has several targets, so there the forms sha
   Following the shared file on to its other rows would take the whole volume.
   Naming the shared file at first took it alone. An independent test withdrew a many-paged master, and every JPEG, thumbnail and snippet made from it stayed. So a named master or image takes all its sheets. A shared text or PDF still goes alone.
   A folder within a volume stands for its files. Some exports have one for each sheet, and its thumbnail lies elsewhere.
-- **The volume's PDF** goes only if a row names it. One design also took up to four PDFs beside the table, by their place. That took a finding aid along, so it is gone, and both commands list such files instead.
+- **The volume's PDF** goes only if a row names it, which `prepare` sees to if it [can tell](prepare.md) that the PDF holds every sheet. One design also took up to four PDFs beside the table, by their place. That took a finding aid along, so it is gone, and both commands list such files instead.
 - **The same bytes in several files,** such as blank thumbnails. The first guess was to leave these to the rule that other paths spare. That holds only for a withdrawal in a name's newest version:
   earlier versions spare nothing, and a denial's targets are denied wherever they lie. So such a form is left, and shown as left, unless the same command names all those sheets.
   The price is that a sheet which was scanned twice, with equal texts, keeps its text until a person names both.

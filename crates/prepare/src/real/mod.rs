@@ -1,6 +1,7 @@
 //! A run on a real disk: all volumes of a tree at once, on all cores.
 
 mod disk;
+mod inspection;
 mod probe;
 mod stamps;
 mod tools;
@@ -16,13 +17,12 @@ use sectionstore_client::sheets::TABLE;
 use serde::Serialize;
 
 use self::disk::Disk;
-use self::stamps::Stamps;
+pub use self::inspection::{Inspection, inspect};
 use self::tools::Tools;
 use crate::names::{Words, join, upwards};
-use crate::note::{NOTE, Note};
-use crate::rows::is_output;
+use crate::note::NOTE;
 use crate::update::{Counts, update};
-use crate::volumes::{self, BAG, Survey, Volume};
+use crate::volumes::{self, BAG, Volume};
 use crate::{Remark, Watcher};
 
 /// The limit for files that are read whole. The METS of 20,000 pages has some 30 MB.
@@ -43,7 +43,13 @@ pub struct Summary {
 }
 
 /// Prepares every volume at or below `top`. In `cache` it remembers files' hashes, so as to read only changed files.
-pub fn prepare(top: &Path, cache: Option<&Path>, watcher: &dyn Watcher) -> io::Result<Summary> {
+/// With `keeps_named`, the forms that an earlier run has named as perhaps unredacted may stay as they are.
+pub fn prepare(
+    top: &Path,
+    cache: Option<&Path>,
+    keeps_named: bool,
+    watcher: &dyn Watcher,
+) -> io::Result<Summary> {
     let top = &disk::real_path(top)?;
     ensure_whole(top)?;
     let (paths, mut remarks) = disk::list(top)?;
@@ -70,7 +76,7 @@ pub fn prepare(top: &Path, cache: Option<&Path>, watcher: &dyn Watcher) -> io::R
     let run = |(root, volume): (&'_ String, &Volume)| {
         let part = Part::new(root, weight(volume) / whole, watcher, &summary);
         let counts = Disk::lock(&top.join(root), cache, &tools).and_then(|disk| {
-            let counts = update(&disk, volume, &part);
+            let counts = update(&disk, volume, keeps_named, &part);
             disk.unlock(counts.is_ok()).and(counts)
         });
         let counts = counts.unwrap_or_else(|why| {
@@ -145,37 +151,6 @@ impl Watcher for Part<'_> {
         self.watcher.remark(remark.clone());
         self.summary.lock().expect("a panic ends the program").remarks.push(remark);
     }
-}
-
-/// The files that outputs were made from, and that are no longer as they were.
-#[derive(Debug, Default)]
-#[allow(missing_docs)]
-pub struct Outdated {
-    pub changed: BTreeSet<String>,
-    pub gone: BTreeSet<String>,
-}
-
-/// Looks at the volumes that `survey` has found below `top`, and changes nothing there.
-pub fn outdated(top: &Path, survey: &Survey, cache: Option<&Path>) -> io::Result<Outdated> {
-    let mut outdated = Outdated::default();
-    for root in &survey.prepared {
-        let folder = disk::real_path(&top.join(root))?;
-        let (note, stamps) =
-            (Note::parse(&read(&folder.join(NOTE), MOST_BYTES)?), Stamps::load(&folder, cache));
-        let files = BTreeSet::from_iter(disk::list(&folder)?.0);
-        let made = note.made.iter().filter(|it| files.contains(it.0) && is_output(it.0));
-        let made =
-            made.filter_map(|(_, made)| Some((&made.last()?.source, &made.last()?.source_hash)));
-        let (there, gone) =
-            BTreeSet::from_iter(made).into_iter().partition::<Vec<_>, _>(|it| files.contains(it.0));
-        outdated.gone.extend(gone.into_iter().map(|it| join(root, it.0)));
-        let has_changed =
-            |(path, hash): &(&String, &String)| stamps.hash(path).is_ok_and(|it| it != **hash);
-        outdated
-            .changed
-            .par_extend(there.into_par_iter().filter(has_changed).map(|it| join(root, it.0)));
-    }
-    Ok(outdated)
 }
 
 /// Whether the file at `path` is there, and is no link, pipe or device.

@@ -9,7 +9,7 @@ use super::{READING, Run};
 use crate::names::{self, Kind, is_litter, split};
 use crate::note::{self, Entry, Made, NOTE};
 use crate::rows::{Known, Row, Rows, is_output, pages};
-use crate::{Facts, OUTPUTS, Product, Remark, hash};
+use crate::{Facts, MADE, Product, Remark, hash};
 
 impl Run<'_> {
     pub(super) fn sweep(&self) -> io::Result<()> {
@@ -126,8 +126,10 @@ impl Run<'_> {
             let is_plain = page.is_some() && names::extension(it).eq_ignore_ascii_case("txt");
             (is_plain || Kind::of(it) == Kind::Pdf) && pages(known, it) == Some(count)
         };
+        // A PDF of OCR loses the lines of the plain text.
+        let sources = sheet.master.iter().chain(&sheet.others).filter(has_the_text);
         if let (None, Some(source)) =
-            (&sheet.text, sheet.master.iter().chain(&sheet.others).find(has_the_text))
+            (&sheet.text, sources.min_by_key(|it| Kind::of(it) == Kind::Pdf))
         {
             sheet.text =
                 self.obtain(Product::Text, (source, *page), (source, &known[source], *page))?;
@@ -186,5 +188,5 @@ fn folder_of(product: Product) -> String {
         Product::Thumbnail => "thumbnails",
         Product::Text => "texts",
     };
-    format!("{OUTPUTS}/{name}/")
+    format!("{MADE}/{name}/")
 }
