@@ -2,13 +2,14 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::time::Duration;
 
-use sectionstore_protocol::Address;
 use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::wire::custody::{self, MAX_COMPANIONS, bundle_bytes};
 use sectionstore_protocol::wire::{Reply, Request, Response};
+use sectionstore_protocol::{Address, Params};
 use sectionstore_sim::liar::{Liar, Lies};
-use sectionstore_sim::{Envelope, World, secs};
+use sectionstore_sim::{Bandwidth, Envelope, Setup, World, secs};
 
 use crate::takedowns::withdrawing;
 use crate::words::*;
@@ -140,4 +141,38 @@ fn a_bundle_is_for_members_keeps_to_its_size_and_leaves_out_what_is_damaged_or_w
         given(&mut world, &[chunks[1], Address([7; 32]), chunks[3], chunks[2]]),
         [chunks[2]]
     );
+}
+
+/// Kills three adults of twenty that have 1,500 chunks of 16 KiB. Gives the time until all copies are back, and
+/// how many of them have come as companions.
+fn restore_spares(link: Bandwidth) -> (Duration, usize) {
+    let mut setup = Setup::new(1).one_section(4);
+    setup.params.spares = Params::default().spares;
+    let mut world = World::grown(setup, 20);
+    let chunks = world.stock(1500, 16 << 10);
+    world.run_for(secs(30));
+    world.nodes().into_iter().for_each(|node| world.set_bandwidth(node, link));
+    let mut lost = nearest(&world, &chunks[0], 8);
+    lost.retain(|node| !world.is_elder(*node));
+    let (sent, start) =
+        (world.record(|e| !companions(e.message.response()).is_empty()), world.now());
+    lost[..3].iter().for_each(|node| world.kill(*node));
+    while chunks.iter().any(|chunk| world.keepers(chunk).len() < setup.params.copies()) {
+        assert!(world.now() - start < secs(600), "spares are missing");
+        world.run_for(secs(2));
+    }
+    (world.now() - start, sent.take().iter().map(|e| companions(e.message.response()).len()).sum())
+}
+
+/// Without bundles these take 218 s and 174 s. Full ones would be given up half sent, and take 536 s and 474 s.
+#[test]
+fn bundles_do_not_delay_spares_on_slow_links_and_bring_most_on_fast_ones() {
+    let home = Bandwidth::HOME;
+    let (took, _) = restore_spares(Bandwidth { up: 15_000, ..home });
+    assert!(took < secs(270), "{took:?}");
+    let (took, _) = restore_spares(Bandwidth { down: 30_000, ..home });
+    assert!(took < secs(220), "{took:?}");
+    // Of 2,500.
+    let (_, companions) = restore_spares(home);
+    assert!(companions > 1750, "{companions}");
 }

@@ -19,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::fellows::Fellows;
+use crate::allowance::read_bytes;
 use crate::chunk::{Chunk, footprint};
 use crate::custody::catalog::{Catalog, Known};
 use crate::custody::flags::Flags;
@@ -46,6 +47,9 @@ const BRIEFEST: Duration = Duration::from_secs(5);
 const QUEUED: u64 = (HOLDERS * WINDOW * 4) as u64;
 /// A shorter copy still waits behind lists and states of about this length.
 const LEAST_QUEUED_BYTES: u64 = 20_000;
+/// A bundle is no longer than what its source has just sent in this time, or than `LEAST_QUEUED_BYTES`. On a slow
+/// link full ones would be given up half sent.
+const BUNDLE_TIME: Duration = Duration::from_secs(1);
 /// How long a source is left alone at least, after it was busy, and after it failed.
 const REST: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(3));
 /// After a large drop, many nodes want spares from the few sources that are busy with holders' copies, and
@@ -113,6 +117,8 @@ struct Source {
     /// When it was first asked, since it last delivered.
     owes_since: Option<Time>,
     denials: u32,
+    /// What it sends in [`BUNDLE_TIME`], going by the last answer for a spare.
+    pace: u64,
 }
 
 /// What is left to fetch, as of the last plan.
@@ -345,8 +351,11 @@ impl Fetcher {
                 continue;
             }
             let is_bundled = group.spare && !group.passing && neighbours.is_adult();
-            let companions =
-                if is_bundled { self.bundle(cx, storage, &group, &address) } else { Vec::new() };
+            let companions = if is_bundled {
+                self.bundle(cx, storage, &group, (&address, &source))
+            } else {
+                Vec::new()
+            };
             let len = companions.iter().chain([&address]).map(|it| self.len_of(storage, it)).sum();
             let queued = if group.spare { 0 } else { LEAST_QUEUED_BYTES.max(len) * QUEUED };
             let timeout = time_under(self.rate, (queued, TIMEOUT.1)).max(self.timeout(len));
@@ -380,8 +389,10 @@ impl Fetcher {
         cx: &Context,
         storage: &Storage,
         group: &Group,
-        first: &Address,
+        (first, source): (&Address, &Address),
     ) -> Vec<Address> {
+        let pace = self.sources.get(source).map_or(0, |it| it.pace);
+        let most = pace.max(LEAST_QUEUED_BYTES).min(bundle_bytes(cx.network.params()).into());
         let (mut companions, mut bytes) = (Vec::new(), self.len_of(storage, first));
         let mut room = self.room_left(storage, group).saturating_sub(footprint(bytes as u32));
         while self.pauses == 0
@@ -389,7 +400,7 @@ impl Fetcher {
             && companions.len() < MAX_COMPANIONS
             && let Some(&next) = self.queue.get(group).and_then(|chunks| chunks.last())
             && let len = self.len_of(storage, &next)
-            && bytes + len <= bundle_bytes(cx.network.params()).into()
+            && bytes + len <= most
             && let Some(left) = room.checked_sub(footprint(len as u32))
         {
             self.pop(group);
@@ -577,11 +588,16 @@ impl Fetcher {
         else {
             return Ok(());
         };
-        let response = self.take_companions(cx, (companions, &group, source), said(result));
+        let response = said(result);
+        let bytes = response.as_ref().ok().and_then(read_bytes).unwrap_or(0);
+        let response = self.take_companions(cx, (companions, &group, source), response);
         // A machine that has slept must not take that for the speed of its sources.
         let took = (cx.now - began).min(timeout);
         let busy_rest = REST.0.max(self.usual / 8);
         let record = self.sources.entry(source).or_default();
+        if group.spare {
+            record.pace = (bytes as f64 * BUNDLE_TIME.div_duration_f64(took)) as u64;
+        }
         let (rest, outcome) = match response {
             Ok(wire::Response::Custody(Response::Chunk(chunk)))
                 if chunk.verify(cx.network, address).is_ok() =>
