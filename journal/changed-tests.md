@@ -1001,4 +1001,4 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `endless_new_keys_replace_the_endpoint_and_no_call_fails` | The member whose dials count the endpoints [could miss some](chance-failures.md#two-on-a-busy-machine-before-060). Each new key now waits for the member's next answer. The keys and the reads are the same, and it demands three replacements and not two. | as strict, by an independent reading: every call must still succeed, through one more replacement. Two replacements during one dial happened only by chance. |
 | `a_copy_of_the_stock_has_no_volunteers_key_…` | Its node could [take a seat before the test saw it as an adult](chance-failures.md#a-node-that-is-an-adult-for-a-fifth-of-a-second). An elder now counts as an adult, which it is. | As strict, by an independent reading. Only a promoted member has a seat, so the node must still have taken the address. A joiner or newcomer still does not count, and the later demands are the same. |
 | `known-bugs/s3/time-goes-forward.py`, and the two seeded tests of edits' notes | [The bug is fixed](bugs/time-goes-forward.md#the-fix-the-notice-names-the-note), and the script's case is part of `mistakes` in `s3_faults.py`. The seeded tests keep their seeds, histories and demands in `s3/tests/withdrawn.rs`, where the steward now writes the note. | Not yet read by anyone else. |
-| `s39_from_the_second_night_next_to_nothing_is_fetched`, and the scenarios that drop or record fetches | The first counted calls as chunks, and a [bundle](small-files.md) asks for several. It counts each chunk that is asked for, against the same limits. The filters of the others now match bundles too. A scripted liar hears a bundle as a fetch of its first chunk, so it withholds all that it did. Where a few bytes stand for a large chunk, nodes send no bundles. | Not checked yet. |
+| `s39_from_the_second_night_next_to_nothing_is_fetched`, and the scenarios that drop or record fetches | The first counted calls as chunks, and a [bundle](small-files.md) asks for several. It counts each chunk that is asked for, against the same limits. The filters of the others now match bundles too. A scripted liar hears a bundle as a fetch of its first chunk, so it withholds all that it did. Where a few bytes stand for a large chunk, nodes send no bundles. | As strict, by an independent test. `s39` counts 3,906, 363, 20 and 203 chunks with bundles, and 3,906, 363, 20 and 198 without. The filters now match more. Whatever else matches only a plain fetch or answer is a liar's, a newcomer's, or about large chunks. But with weighted chunks alone on slow links, no scenario timed a bundle, and that [hid a fault](checks/0.6.0-t-store.md). One does now. |

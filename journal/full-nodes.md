@@ -33,8 +33,8 @@ Only the first figures of the first row, 16.8 and 18.6, ran side by side. Joins,
 | An adult compares its share in stages of 65,536 chunks, and the search for extra copies pauses after as many. | No time. A comparison of all held the other node for 30 to 40 ms. |
 | A comparison sets only the claims that differ, and needs no third walk. | The profile gave comparisons about 4 ms for each write, of which that walk was a third (calculated). |
 
-Under 65,536 chunks nothing is done in another order. The whole traces of `sim cramped` for seeds 7 and 12 are as they were. So the simulator does not reach
-the stages, the pause or the standing trim: only the runs above have. In builds with assertions, each total is checked against a walk.
+Under 65,536 chunks nothing is done in another order. The whole traces of `sim cramped` for seeds 7 and 12 are as they were. The simulator reaches
+the stages, the pause and the standing trim only with a lower threshold: `sim large`, or `SIM_SHORT_WALK`. It then also checks each total against a walk.
 
 **What is left.** The round of anti-entropy still walks the catalog to pick whom to challenge, and with which chunk. With a million, that holds the node's thread for 25 to 75 ms every 20 s, by a trial build that
 logged each turn of over 15 ms. To draw the chunk from one stage would be quicker, but a liar could then keep only the chunks of its thin stages.

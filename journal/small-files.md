@@ -65,6 +65,7 @@ taken down or forged goes back into the queue, and is asked for again. That made
 - A stranger gets only the first, so allowances and classes work as before. The owner's limit counts the whole bundle.
 - Only an adult's spares travel so. Holders' copies and newcomers' shares do not, so a join with many small files is no faster.
 - The source reads the companions in one piece of work, on the writers' turns, and checks no stamp of theirs. The asker does.
+- A bundle is no longer than what its source has just sent in a second, or than 20 KB. Full ones [made spares late on slow links](checks/0.6.0-t-store.md).
 - Companions go to the disk ten at a time. Ten whole bundles would fill the 128 places that readers share.
 
 The simulator's weighted chunks stand for large ones, so there they travel alone. Tests: `scenarios/bundles.rs`, and the sweep's corrupter and trickler.

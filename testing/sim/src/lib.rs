@@ -17,7 +17,8 @@
 //!
 //! A broken promise is a panic that names the [`Violation`], and says how to replay the run.
 //! One seed gives one trace. `SIM_TRACE=story` prints it, and `SIM_TRACE=messages` adds every
-//! message. `SIM_SEED` runs a scenario with another seed than its own.
+//! message. `SIM_SEED` runs a scenario with another seed than its own. With `SIM_SHORT_WALK=24`, nodes
+//! with over 24 chunks follow the rules for those with very many.
 
 mod batch;
 pub mod chaos;

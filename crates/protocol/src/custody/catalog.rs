@@ -19,7 +19,7 @@ const PART_BITS: u8 = 4;
 
 /// A walk of so many chunks takes a few milliseconds. Work that covers more is done in parts, or more
 /// seldom, so that reads and probes do not wait for it.
-pub const SHORT_WALK: u64 = 1 << 16;
+const SHORT_WALK: u64 = 1 << 16;
 
 /// Some chunks, each with what was known of it before it changed.
 pub type Changes = BTreeMap<Address, Option<Known>>;
@@ -60,6 +60,8 @@ pub struct Known {
 pub struct Catalog {
     /// A purged chunk is never in the catalog, and so is never listed, wanted or owed.
     pub takedowns: Takedowns,
+    /// See [`Custody::simulate_short_walk`](super::Custody::simulate_short_walk).
+    pub simulated_walk: Option<u64>,
     chunks: BTreeMap<Address, Known>,
     /// Each with the neighbour that brought it here, if one has that is still in view.
     missing: BTreeMap<Address, Option<Flag>>,
@@ -125,6 +127,11 @@ impl Catalog {
     /// The number of chunks held, and the bytes that they take up on disk.
     pub fn usage(&self) -> (u64, u64) {
         ((self.chunks.len() - self.missing.len()) as u64, self.bytes)
+    }
+
+    /// The most chunks that are walked in one go.
+    pub fn short_walk(&self) -> u64 {
+        self.simulated_walk.unwrap_or(SHORT_WALK)
     }
 
     /// All that is known, in order.

@@ -145,6 +145,12 @@ impl Custody {
         self.storage.has_stand_ins = true;
     }
 
+    /// For a simulation: a node with over so many `chunks` follows the rules for a very large one. It also
+    /// checks its running totals against a walk.
+    pub fn simulate_short_walk(&mut self, chunks: u64) {
+        self.storage.catalog.simulated_walk = Some(chunks.max(1));
+    }
+
     /// The node has caught up after its start, or its section has changed since.
     pub fn handle_section(&mut self, cx: &mut Context) {
         self.storage.follow_section(cx);

@@ -173,11 +173,19 @@ fn copied_chunk(envelope: &Envelope) -> Option<Address> {
 
 #[test]
 fn s27_the_last_copy_is_handed_over_before_it_is_deleted() {
-    [true, false].into_iter().for_each(displace_the_last_copy);
+    for nearly_full in [true, false] {
+        displace_the_last_copy(nearly_full, None);
+    }
+}
+
+/// It searches for extra copies with a pause after each that is none.
+#[test]
+fn a_node_with_very_many_chunks_hands_over_the_last_copy_too() {
+    displace_the_last_copy(true, Some(1));
 }
 
 /// With a disk that is `nearly_full`, the node need not delete that very copy. With no room, it must.
-fn displace_the_last_copy(nearly_full: bool) {
+fn displace_the_last_copy(nearly_full: bool, short_walk: Option<u64>) {
     let mut world = one_section(27, 4, 12);
     let client = world.add_client();
     let chunk = world.save(client, 40)[0];
@@ -193,6 +201,7 @@ fn displace_the_last_copy(nearly_full: bool) {
     let limit = world.disk(last).used_bytes() + 100;
     let capacity = Some(if nearly_full { limit } else { 0 });
     world.set_limits(last, Limits { capacity, ..Limits::default() });
+    world.setup.short_walk = short_walk.or(world.setup.short_walk);
     world.restart(last);
     let is_back = |w: &World| w.holders(&chunk).iter().all(|holder| w.disk(*holder).has(&chunk));
     world.step_until("the displaced copy is handed over", secs(180), |w| {

@@ -50,6 +50,14 @@ fn random_faults_break_no_promise_and_reach_the_rare_paths() {
 
 #[test]
 #[ignore = "slow: .ci/run runs it"]
+fn the_rules_for_very_many_chunks_break_no_promise_on_cramped_disks() {
+    let batch = Batch { arguments: "large".into(), jobs: None, patience: secs(1800) };
+    let tally = batch.run(0..6, |seed| chaos::run_cramped_as_large(seed, Detail::Nothing));
+    assert_eq!(tally.get(Batch::FAILED), 0, "{tally}");
+}
+
+#[test]
+#[ignore = "slow: .ci/run runs it"]
 fn no_forgery_is_accepted_while_sections_split_and_merge() {
     let once_failed = [27, 40, 41, 115, 1700108010, 1700170102, 1700426074];
     let batch = Batch { arguments: "forgery".into(), jobs: None, patience: secs(1800) };

@@ -18,7 +18,6 @@ use std::time::Duration;
 
 use super::courier::{Courier, TIMEOUTS};
 use super::peers::{Callee, MOST_ASKED, Peers};
-use crate::custody::catalog::SHORT_WALK;
 use crate::custody::neighbours::Neighbours;
 use crate::custody::storage::Storage;
 use crate::history::{Section, Tip};
@@ -143,7 +142,8 @@ impl Handoff {
                 let is_extra =
                     |chunk| !place.is_some_and(|it| it.is_adult() && it.is_keeper(chunk));
                 let (mut held, mut walked) = (storage.catalog.held(after), None);
-                let due = held.by_ref().take(SHORT_WALK as usize).inspect(|it| walked = Some(it.0));
+                let most = storage.catalog.short_walk() as usize;
+                let due = held.by_ref().take(most).inspect(|it| walked = Some(it.0));
                 let due = due.filter(|it| it.1.confirmed == 0 && is_extra(it.0));
                 let due = Vec::from_iter(due.take(PAGE).map(|(chunk, _)| *chunk));
                 if due.is_empty() && held.next().is_some() {

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::crypto::Nonces;
-use crate::custody::catalog::{Catalog, Known, SHORT_WALK, parts};
+use crate::custody::catalog::{Catalog, Known, parts};
 use crate::custody::flags::Flag;
 use crate::custody::neighbours::Neighbours;
 use crate::custody::verdict::MISSES;
@@ -26,6 +26,8 @@ use crate::{Address, Hash, Prefix, Time};
 const SHORT_LIST: u32 = 128;
 /// Enough for a million chunks. It ends the reconciliation with a liar that always has more.
 const MAX_STEPS: u32 = 1024;
+/// Each stage takes a step even if nothing differs, so with too many no pass would ever end.
+const MAX_STAGES: u64 = MAX_STEPS as u64 / 4;
 /// The time for an answer. It grows with each failure, up to `MAX_PATIENCE` times as much.
 const TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_PATIENCE: u32 = 6;
@@ -163,8 +165,9 @@ impl Reconciliations {
                 let share = neighbours.share().clone();
                 // A newcomer's first answer must cover all, as it decides whose list comes first.
                 let chunks = if neighbours.is_adult() { catalog.usage().0 } else { 0 };
+                let stages = stages(share.prefix(), chunks, catalog.short_walk());
                 let mut pass = Box::new(Pass {
-                    steps: stages(share.prefix(), chunks).into_iter().map(Query::Compare).collect(),
+                    steps: stages.into_iter().map(Query::Compare).collect(),
                     share,
                     salt: nonces.draw(),
                     taken: 0,
@@ -240,9 +243,12 @@ impl Reconciliations {
 }
 
 /// Divides a `prefix` with so many `chunks`, so that one comparison holds up neither node for long.
-fn stages(prefix: Prefix, chunks: u64) -> Vec<Prefix> {
-    match prefix.children().filter(|_| chunks > SHORT_WALK) {
-        Some(halves) => halves.into_iter().flat_map(|half| stages(half, chunks / 2)).collect(),
+fn stages(prefix: Prefix, chunks: u64, most: u64) -> Vec<Prefix> {
+    let chunks = chunks.min(MAX_STAGES * most);
+    match prefix.children().filter(|_| chunks > most) {
+        Some(halves) => {
+            halves.into_iter().flat_map(|half| stages(half, chunks / 2, most)).collect()
+        }
         None => vec![prefix],
     }
 }
@@ -376,7 +382,8 @@ mod tests {
     #[test]
     fn a_large_share_is_compared_in_stages_that_cover_all_of_it() {
         let prefix = Prefix::of(&Address([0xa5; 32]), 3);
-        assert_eq!(stages(prefix, SHORT_WALK), [prefix]);
-        assert_eq!(stages(prefix, 1_000_000), parts(prefix));
+        assert_eq!(stages(prefix, 1 << 16, 1 << 16), [prefix]);
+        assert_eq!(stages(prefix, 1_000_000, 1 << 16), parts(prefix));
+        assert!(stages(prefix, 40_000_000, 1 << 16).len() < MAX_STEPS as usize / 2);
     }
 }

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use super::scales::{Scales, Weight};
 use crate::chunk::footprint;
-use crate::custody::catalog::{Catalog, Known, SHORT_WALK};
+use crate::custody::catalog::{Catalog, Known};
 use crate::custody::neighbours::{Doubts, Neighbours};
 use crate::custody::room::{Load, Watermark};
 use crate::custody::storage::Storage;
@@ -41,7 +41,7 @@ const WIDEN_BY: u64 = 16;
 /// To trim takes a walk of the catalog. With many chunks, the result stands until the next refresh, or until
 /// one part in so many of the disk has changed. The watermarks are at least five times as far apart.
 const TRIM_STANDS_FOR: u64 = 256;
-/// Up to so many chunks, a build with assertions checks each running total against a walk.
+/// Up to so many chunks, a simulation checks each running total against a walk.
 const CHECKED_UP_TO: u64 = 2000;
 
 /// A newcomer's search for its radius, or an adult's for a larger one.
@@ -131,8 +131,8 @@ impl Resizer {
             self.is_forced = aim < trimmed;
             aim = if has_room { aim.max(signed) } else { aim };
             let slack = storage.room().at(Watermark::All) / TRIM_STANDS_FOR;
-            self.trimmed =
-                (storage.catalog.usage().0 > SHORT_WALK).then_some(Trimmed { case, aim, slack });
+            let has_many = storage.catalog.usage().0 > storage.catalog.short_walk();
+            self.trimmed = has_many.then_some(Trimmed { case, aim, slack });
         } else if neighbours.is_adult()
             && signed < Radius::UNLIMITED
             && self.grow_at <= cx.now
@@ -209,9 +209,9 @@ impl Resizer {
         };
         let is_same = last.is_some_and(|(.., last)| *last == doubts);
         let changed = self.scales.update(catalog, (weigh, is_same));
-        debug_assert!(
-            catalog.usage().0 > CHECKED_UP_TO || self.scales == Scales::walk(catalog, weigh)
-        );
+        if catalog.simulated_walk.is_some() && catalog.usage().0 <= CHECKED_UP_TO {
+            assert_eq!(self.scales, Scales::walk(catalog, weigh), "a running total is stale");
+        }
         self.measured = Some((catalog.revision(), shares, doubts));
         self.trimmed = self
             .trimmed
