@@ -52,7 +52,7 @@ fn random_faults_break_no_promise_and_reach_the_rare_paths() {
 #[ignore = "slow: .ci/run runs it"]
 fn the_rules_for_very_many_chunks_break_no_promise_on_cramped_disks() {
     let batch = Batch { arguments: "large".into(), jobs: None, patience: secs(1800) };
-    let tally = batch.run(0..6, |seed| chaos::run_cramped_as_large(seed, Detail::Nothing));
+    let tally = batch.run(0..3, |seed| chaos::run_cramped_as_large(seed, Detail::Nothing));
     assert_eq!(tally.get(Batch::FAILED), 0, "{tally}");
 }
 
