@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use sectionstore_client::register::Notes;
 use sectionstore_client::{Awaited, Client, Error, Grant, Ticket};
 use sectionstore_protocol::{Network, Notices, Prefix, SecretKey};
 use serde::Serialize;
+use tokio::time::Sleep;
 
 use crate::console::{self, note};
 use crate::signals::Interrupts;
@@ -16,6 +17,7 @@ use crate::{secret, words};
 
 /// For the commands that only look, at which somebody waits. It outlasts a handover, or a few nodes that are behind.
 pub const SHORT_PATIENCE: Duration = Duration::from_secs(20);
+const INTERRUPTED: &str = "interrupted: run the same command again to finish";
 
 /// How a command reaches a network.
 #[derive(Clone, clap::Args)]
@@ -110,10 +112,31 @@ impl Access {
     /// The same for work that is meant to finish.
     pub async fn run<T>(&self, work: impl AsyncFnOnce(&Client) -> Result<T>) -> Result<T> {
         let finished = self.run_until_interrupted(work).await?;
-        finished.context("interrupted: run the same command again to finish")
+        finished.context(INTERRUPTED)
     }
 
-    /// The same with a client that waits up to `limit` for a section.
+    /// The same for work that prints its result, and gives the wait for gateways. An interrupt only ends that wait: a
+    /// failure would have the command repeated, perhaps over another's change.
+    pub async fn run_and_wait(
+        &self,
+        work: impl AsyncFnOnce(&Client) -> Result<Option<Sleep>>,
+    ) -> Result<()> {
+        let mut is_done = false;
+        let both = async |client: &Client| {
+            if let Some(wait) = work(client).await? {
+                is_done = true;
+                wait.await;
+            }
+            Ok(())
+        };
+        if self.run_until_interrupted(both).await?.is_none() {
+            ensure!(is_done, INTERRUPTED);
+            note("It is done. For a few seconds, a gateway may still give the earlier version.");
+        }
+        Ok(())
+    }
+
+    /// The same as [`Self::run`] with a client that waits up to `limit` for a section.
     pub async fn run_patiently<T>(
         &self,
         limit: Duration,

@@ -188,10 +188,9 @@ impl BringBack {
                 Err(cause) => return Err(with_links(client, self.record, cause.into()).await),
             };
             console.report(&json!(show::ListedVersion::new(&version)), version.root())?;
-            publishing::outwait_gateways().await;
-            Ok(())
+            Ok(Some(publishing::outwait_gateways()))
         };
-        self.access.run(bring_back).await
+        self.access.run_and_wait(bring_back).await
     }
 }
 

@@ -119,12 +119,9 @@ impl Publishing {
             })?;
             report(console, &version, summary, client.stats().await?.written_bytes)?;
             kept.forget();
-            if !self.no_wait {
-                everywhere.await;
-            }
-            Ok(())
+            Ok((!self.no_wait).then_some(everywhere))
         };
-        self.access.run(publish).await
+        self.access.run_and_wait(publish).await
     }
 
     /// Gives the newest version, and what it has changed if it is new. The change is meant for `base`.

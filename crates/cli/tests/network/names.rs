@@ -7,6 +7,7 @@ use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Result, ensure};
+use rustix::process::Signal;
 use sectionstore_lab::{Address, Network, wait_until};
 use sectionstore_protocol::codec;
 
@@ -38,6 +39,23 @@ fn await_page(network: &Network, shell: &Shell, path: &str, expected: (u16, &str
 fn says(shell: &Shell, line: &str) -> (String, bool) {
     let output = shell.command(line).output().unwrap();
     (String::from_utf8(output.stderr).unwrap(), output.status.success())
+}
+
+#[test]
+fn an_edit_prints_its_result_before_its_wait_and_succeeds_if_that_is_interrupted() -> Result<()> {
+    let network = start("--nodes 5 --elders 4");
+    let shell = Shell::of(&network);
+    // On a crowded machine the wait may be over before the signal comes.
+    wait_until("an interrupt during the wait", || {
+        shell.write("page", fastrand::u64(..).to_string());
+        let put = shell.spawn("put page --into sample/page --json", "log");
+        let result: serde_json::Value = serde_json::from_str(&put.says("\"version\"")?)?;
+        let status = put.end(Signal::INT)?;
+        let said = fs::read_to_string(shell.path("log"))?;
+        assert!(status.success() && !said.contains("again"), "{status}: {said}");
+        let page = fetch(&network, &shell, &format!("/c/sample@{}/page", result["version"]))?;
+        Ok(said.contains("may still give") && page == (200, shell.script("cat page")?))
+    })
 }
 
 #[test]
