@@ -87,6 +87,7 @@ Saving all levels at once would save two more, but after a crash its stray pages
 A gateway took every upload, and failed it after 50 s. It now refuses one before it reads the body, if 12 keys have waited for 15 s.
 The oldest write's age alone would let one stuck chunk, or a crowd at one key, shut all others out. Twelve is more than aws sends at a time, so aws with its defaults still outlasts a short outage.
 A refusal comes after 5 s and not at once, as the programs try only a few times.
+That was too short for two `aws s3 cp` at one gateway, with nodes that take 2.5 MB/s: their 20 parts were all late, and one command used its five tries up and failed. So an upload now waits for 30 s if a late write has ended in the last 30 s.
 
 ## The programs' settings
 

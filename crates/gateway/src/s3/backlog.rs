@@ -26,6 +26,8 @@ const LATE: Duration = Duration::from_secs(15);
 const MOST_LATE: usize = 12;
 /// Rides out a burst, and spaces the tries of a program that does not pause between them.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// While late writes are being answered, a place will come. aws would use its five tries up before that, and give up a whole file.
+const LONG_PATIENCE: Duration = Duration::from_secs(30);
 const CROWD_RETURNS_IN: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
@@ -36,6 +38,8 @@ pub(super) struct Backlog {
     keys: Arc<Mutex<HashMap<String, Waiting>>>,
     /// When an upload last ended beside another.
     crowded_at: Arc<Mutex<Option<Instant>>>,
+    /// When a late write last ended.
+    moved_at: Arc<Mutex<Option<Instant>>>,
 }
 
 /// The uploads of one key. They count as one, so that a crowd there keeps no other key out.
@@ -44,6 +48,12 @@ struct Waiting {
     uploads: usize,
     /// When the first whole body came, since one of them was last answered.
     since: Option<Instant>,
+}
+
+impl Waiting {
+    fn is_late(&self) -> bool {
+        self.since.is_some_and(|at| at.elapsed() >= LATE)
+    }
 }
 
 /// An upload's place in the [`Backlog`], until this is dropped.
@@ -59,6 +69,7 @@ impl Backlog {
             places: Arc::new(Semaphore::new(MOST_UPLOADS)),
             keys: Arc::default(),
             crowded_at: Arc::default(),
+            moved_at: Arc::default(),
         }
     }
 
@@ -77,16 +88,21 @@ impl Backlog {
                 Some(_) => sleep(LOOK_EVERY).await,
             }
             let mut keys = self.keys();
-            let late = keys.values().filter(|it| it.since.is_some_and(|at| at.elapsed() >= LATE));
+            let late = keys.values().filter(|it| it.is_late());
             let is_full = late.count() >= MOST_LATE
                 || keys.get(key).is_some_and(|it| it.uploads >= MOST_FOR_A_KEY);
             if let Some(leased) = leased.take_if(|_| !is_full) {
                 keys.entry(key.into()).or_default().uploads += 1;
                 return Ok((Place { backlog: self.clone(), key: key.into(), _permit }, leased));
-            } else if is_full && began.elapsed() >= PATIENCE {
+            } else if is_full && began.elapsed() >= self.patience() {
                 return Err(Problem::Busy.into());
             }
         }
+    }
+
+    fn patience(&self) -> Duration {
+        let is_moving = lock(&self.moved_at).is_some_and(|at| at.elapsed() < LONG_PATIENCE);
+        if is_moving { LONG_PATIENCE } else { PATIENCE }
     }
 
     /// The `body` of `key`, whose wait begins once all its `length` has come. A slow sender is no sign of an overload.
@@ -127,6 +143,9 @@ impl Drop for Place {
         }
         let mut keys = self.backlog.keys();
         let waiting = keys.get_mut(&self.key).expect("a place keeps its key");
+        if waiting.is_late() {
+            *lock(&self.backlog.moved_at) = Some(Instant::now());
+        }
         (waiting.uploads, waiting.since) = (waiting.uploads - 1, None);
         if waiting.uploads == 0 {
             keys.remove(&self.key);
@@ -173,6 +192,22 @@ mod tests {
         assert_eq!(began.elapsed(), 2 * PATIENCE);
         sent.pop();
         assert_eq!(upload(backlog, "new", 2).await.err(), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_upload_outwaits_late_writes_that_are_being_answered_but_not_for_ever() {
+        for (late, answer) in [(20, None), (40, Some(SlowDown))] {
+            let backlog = &Backlog::new();
+            let mut sent = uploads(backlog, late, 2).await;
+            sleep(LATE).await;
+            let answering = async {
+                while sent.pop().is_some() {
+                    sleep(Duration::from_secs(3)).await;
+                }
+            };
+            let (new, ()) = tokio::join!(upload(backlog, "new", 2), answering);
+            assert_eq!(new.err(), answer);
+        }
     }
 
     #[tokio::test(start_paused = true)]
