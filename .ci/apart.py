@@ -15,7 +15,7 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 # These fetch packages, so they keep the machine's network. They choose their ports by their process ids, so they keep those too.
-NEED_A_REGISTRY = ("finding::", "reading::", "readme::")
+NEED_A_REGISTRY = ("finding::", "reading::", "readme::", "volumes::")
 # Twice what the longest takes. A test that hangs would otherwise hide all other results.
 LIMIT_SECONDS = 1800
 

@@ -27,6 +27,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [checks/0.6.0-http.md](checks/0.6.0-http.md) | An independent test of ranges at two gateways, conditions, read-only keys and the refusal of rclone. |
 | [checks/0.6.0-mirror.md](checks/0.6.0-mirror.md) | An independent test of mirrors, through outages, purges and their owners' edits. |
 | [checks/0.6.0-t-prepare.md](checks/0.6.0-t-prepare.md) | An independent test of volumes, from `prepare` through redactions to a hit. |
+| [checks/0.6.0-t-sheets.md](checks/0.6.0-t-sheets.md) | An independent test of takedowns by sheet, of `word*`, and of odd tables. |
 | [checks/0.6.0-t-store.md](checks/0.6.0-t-store.md) | An independent test of bundles, shared syncs and the rules for very many chunks. |
 | [checks/0.6.0-pages.md](checks/0.6.0-pages.md) | An independent test of forms, searches and record pages, on the layouts of real exports. |
 | [checks/0.6.0-protocol.md](checks/0.6.0-protocol.md) | An independent test of the upgrade to protocol 6, of knocks, and of the scenarios that it changed. |

@@ -1004,3 +1004,4 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | A fleet's new clients and new gateways | Their ticket named only the founder, who [shut their addresses out](bugs/tickets-node-shuts-new-clients-out.md). It now names 16 of today's adults, as in `lab run`. The fault stays open. | not yet checked |
 | The judge of reads' bytes | It makes a record's bytes once for each distinct right answer. A wrong one is judged each time. | not yet checked |
 | `known-bugs/s3/time-goes-forward.py`, and the two seeded tests of edits' notes | [The bug is fixed](bugs/time-goes-forward.md#the-fix-the-notice-names-the-note), and the script's case is part of `mistakes` in `s3_faults.py`. The seeded tests keep their seeds, histories and demands in `s3/tests/withdrawn.rs`, where the steward now writes the note. | As strict, by an independent reading. The two seeded tests differ only in who writes the note. `mistakes` has the script's theft, its cure through S3 and both demands, though at a new gateway and not a running one, which the new seeded test covers. None has a new file after a fast clock's version, and [that fails](bugs/time-goes-forward.md#an-independent-test). |
+| Two assertions of `prepare`'s tests: that a second run passes, and that `put` only warns of a master that has gone | [An independent test](checks/0.6.0-t-prepare.md) found that both let an unredacted form through. Both commands must now fail. Neither was released. | stricter |

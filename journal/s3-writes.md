@@ -35,7 +35,7 @@ A gateway with k writes lets √(2w/k) versions pass beside a crowd of w, for 17
 **The single writers pay.** They saved 31 objects in place of 253, and waited for up to 16 s. At a version a second that cannot be otherwise: four versions in five for the crowd leave each of three rivals one in 15 s.
 In the model of `turns.rs`, a longest wait of 15 s gave the crowd 79.7%, so it is 17 s. Gateways of 0.5.0 and `put` ignore the row.
 
-One rival need not wait as long as three. So the row counts the crowd's versions, and a gateway goes once the crowd has had eight for each of the others'. In the model, at a version a second, with three seeds:
+One rival need not wait as long as three. So in [a trial](patches/one-rival-goes-sooner.patch) the row counted the crowd's versions, and a gateway went once the crowd has had eight for each of the others'. In the model, at a version a second, with three seeds:
 
 | versions for each of the others' | one rival's mean wait | the crowd's share beside three |
 |---|---|---|
@@ -43,7 +43,7 @@ One rival need not wait as long as three. So the row counts the crowd's versions
 | **8** | 9.4 to 9.7 s | 80.3 to 81.0% |
 | 7 | 8.3 to 9.4 s | 79.0 to 81.0% |
 
-On real processes the gain is within the noise. Beside `rclone --transfers 200` on four crowded cores, one run each gave waits of 8.0 to 17.1 s (mean 13.0) without the rule, and 8.8 to 17.2 s (mean 11.8) with it.
+On real processes the gain is within the noise. Beside `rclone --transfers 200` on four crowded cores, one run each gave waits of 8.0 to 17.1 s (mean 13.0) without the rule, and 8.8 to 17.2 s (mean 11.8) with it. So that rule is left out.
 
 The cheap repeat has three parts, which were not timed apart. A first try with 200 writes saves about 140 pages in 250 to 700 ms. A repeat saves 4 to 10 in 100 to 260 ms.
 

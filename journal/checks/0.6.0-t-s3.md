@@ -8,7 +8,7 @@ No acknowledged write or deletion was lost, undone or invisible, and no failed c
 |---|---|
 | Two `aws s3 cp` of 170 MiB at one gateway, with nodes that take 2.5 MB/s: one failed on five `SlowDown`s in a row. An upload now waits for 30 s while late writes are being answered, and both ended well, in 231 s. | `an_upload_outwaits_late_writes_that_are_being_answered_but_not_for_ever` |
 | An edit that was interrupted after its result exited with 1, and said to run it again. It now succeeds. | `an_edit_prints_its_result_before_its_wait_and_succeeds_if_that_is_interrupted` |
-| One rival waited as long as three. [The gain](../s3-writes.md#rivals) is clear only in the model. | `one_quick_writer_beside_a_crowd_waits_for_a_few_versions_only` |
+| One rival waited as long as three. [The gain](../s3-writes.md#rivals) of a rule against that is clear only in the model, so it stays a patch. | |
 
 Until the first late write has ended, an upload is still refused after 5 s. So a third `aws` that starts in that time can fail, unless it has `max_attempts 10`.
 

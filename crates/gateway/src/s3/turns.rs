@@ -19,8 +19,6 @@ const LEAST_CROWD: usize = 3;
 const MOST_LOSSES: u32 = 3;
 /// Counted from a gateway's last version. At a version a second, three such gateways leave a crowd over four in five.
 const LONGEST_WAIT: Duration = Duration::from_secs(17);
-/// A gateway waits no longer once crowds have had so many versions for each of the others', since its own last one.
-const SHARE: u64 = 8;
 /// For a crowd's senders to come back with their next objects, and for those to be saved.
 const RETURN: Duration = Duration::from_secs(2);
 
@@ -34,8 +32,6 @@ pub(super) struct Crowd {
     within_ms: u64,
     /// Whether its writes still wait, as it keeps losing.
     is_starved: bool,
-    /// How many versions have set this row.
-    count: u64,
 }
 
 impl Crowd {
@@ -57,8 +53,8 @@ impl Crowd {
 /// What one gateway knows of the races for a name.
 #[derive(Default)]
 pub(super) struct Turns {
-    /// The number of its last version, the row's count in that, and when it was decided.
-    won: Option<(u64, u64, Instant)>,
+    /// The number of its last version, and when that was decided.
+    won: Option<(u64, Instant)>,
     losses: u32,
     /// How long its last try with all its writes has taken.
     took: Duration,
@@ -79,13 +75,10 @@ impl Turns {
     /// Whether so many `writes` should wait, if the newest version has this `number`.
     pub fn gives_way(&self, writes: usize, number: u64) -> bool {
         let (Some((crowd, until)), now) = (self.seen, Instant::now()) else { return false };
-        let Some((own, count, at)) = self.won else { return false };
+        let Some((own, at)) = self.won else { return false };
         // Turns in proportion to the root of the writes make the sum of all waits least.
         let ratio = crowd.writes / (writes as u64).max(1);
-        let (passed, by_crowds) = (number.saturating_sub(own), crowd.count.saturating_sub(count));
-        let by_others = 1 + passed.saturating_sub(by_crowds);
-        let owes =
-            ratio > 1 && passed < ratio.saturating_mul(2).isqrt() && by_crowds / SHARE < by_others;
+        let owes = ratio > 1 && number.saturating_sub(own) < ratio.saturating_mul(2).isqrt();
         now < until && now < at + LONGEST_WAIT && (crowd.is_starved || owes)
     }
 
@@ -96,12 +89,7 @@ impl Turns {
             writes: writes as u64,
             within_ms: (RETURN + 2 * self.took).as_millis() as u64,
             is_starved: self.losses >= MOST_LOSSES,
-            count: self.count().wrapping_add(1),
         })
-    }
-
-    fn count(&self) -> u64 {
-        self.seen.map_or(0, |(crowd, _)| crowd.count)
     }
 
     /// Notes a try that `began` then with this `row`, and the number of its version if it has `won`.
@@ -111,9 +99,9 @@ impl Turns {
             self.took = now - began;
         }
         let Some(number) = won else { return self.losses += 1 };
+        (self.won, self.losses) = (Some((number, now)), 0);
         // Nobody waits for their own row.
         self.seen = row.map(|own| (own, now)).or(self.seen);
-        (self.won, self.losses) = (Some((number, self.count(), now)), 0);
     }
 }
 
@@ -175,16 +163,6 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn one_quick_writer_beside_a_crowd_waits_for_a_few_versions_only() {
-        for (seed, pace) in (0..6).zip([1, 100].into_iter().cycle()) {
-            let alone = race(&[(200, 50)], pace, seed).await.0[0];
-            let saved = race(&[(200, 50), (1, 3)], pace, seed).await.0;
-            assert!(5 * saved[0] >= 4 * alone, "{saved:?} beside {alone}, at the pace {pace}");
-            assert!(saved[0] / 200 <= 10 * saved[1], "{saved:?} at the pace {pace}");
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
     async fn a_slow_gateway_gets_turns_beside_a_quick_one_with_as_many_writes() {
         let (saved, longest) = race(&[(50, 100), (50, 10)], 1, 1).await;
         assert!(longest < Duration::from_secs(40), "{saved:?}, and a wait of {longest:?}");
@@ -194,13 +172,7 @@ mod tests {
     async fn no_row_holds_a_write_up_for_long() {
         let mut turns = Turns::default();
         turns.end_try(Instant::now(), None, Some(1));
-        let row = |after| Crowd {
-            after,
-            writes: u64::MAX,
-            within_ms: u64::MAX,
-            is_starved: true,
-            count: u64::MAX,
-        };
+        let row = |after| Crowd { after, writes: u64::MAX, within_ms: u64::MAX, is_starved: true };
         turns.see(Some(row(1)));
         assert!(turns.gives_way(1, 2));
         tokio::time::advance(LONGEST_WAIT).await;
