@@ -206,6 +206,34 @@ fn one_source_gets_half_of_the_hour_and_is_shut_out_if_it_goes_on() -> Result<()
     Ok(())
 }
 
+#[test]
+#[should_panic(expected = "it is told")]
+fn a_new_client_that_its_tickets_node_shuts_out_is_told_so() {
+    let network = start("--nodes 5 --elders 4");
+    let node = network.nodes().unwrap().remove(0);
+    let mut ticket: Ticket = network.dev().unwrap().ticket.parse().unwrap();
+    ticket.peers = vec![Stranger::new(&network, &node, 2).unwrap().node];
+    // Nothing is left for strangers, so all that they move is rubbish.
+    let used = Status::read(&node.dir).unwrap().traffic.month.used;
+    let usable = |limit: &u64| Allowance::new(Some(*limit), 0, 1).usable() > 2 * used + 50 * MIB;
+    limit(&network, &node, (1..).map(|mib| mib * MIB).find(usable).unwrap()).unwrap();
+    hours_left();
+    let (address, runtime) = (Address([7; 32]), tokio::runtime::Runtime::new().unwrap());
+    let causes = runtime.block_on(async {
+        for _ in 0..1000 {
+            let client = Client::connect(&ticket, None).await.unwrap();
+            if let Err(cause) = client.locate(address).await {
+                return [cause, client.read(address, None, 0).await.unwrap_err()];
+            }
+            client.close().await;
+        }
+        panic!("the address is never shut out");
+    });
+    for cause in causes {
+        assert!(cause.to_string().contains("until the full hour"), "it is told: {cause}");
+    }
+}
+
 /// Gives each node a limit that leaves its readers about so many bytes an `hour`, whatever the date.
 fn limit_hours(network: &Network, hour: u64) -> Result<()> {
     let hours = hours_left();

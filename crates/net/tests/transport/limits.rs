@@ -265,6 +265,23 @@ async fn a_publisher_is_not_shut_out_for_chunks_that_are_still_on_their_way() {
     assert_eq!(publisher.transport.stats().dials, 1);
 }
 
+/// Their handshakes are more than the rubbish that the node allows, and less than their share.
+#[tokio::test]
+#[should_panic(expected = "is shut out")]
+async fn new_clients_of_one_address_are_not_shut_out_while_it_has_a_share() {
+    let (config, allowance) = (config(0), Allowance::new(Some(30 * LEAST_BYTES), 0, 720));
+    config.meter.update(|books| (books.allowance, books.credit) = (allowance, u64::MAX));
+    let mut node = Party::new(config).await;
+    let peer = node.peer.clone();
+    for number in 1..=90 {
+        let listen = ([127, 0, 0, 2], 0).into();
+        let mut client = Party::new(Config { listen, ..self::config(number) }).await;
+        let result = node.serve_during(client.call(&peer, read(1000))).await;
+        node.transport.read_meter();
+        assert!(result.is_ok(), "client {number} is shut out");
+    }
+}
+
 #[tokio::test]
 async fn a_member_still_gets_in_once_all_strangers_are_shut_out() {
     let config = config(0);

@@ -358,3 +358,29 @@ fn the_accounts_are_bounded() {
     (0..10_000).for_each(|number| allowance.count(Some(source(number)), 1));
     assert_eq!(allowance.hour.accounts.len(), MAX_SOURCES + 1);
 }
+
+/// Whether a node with 300 GB shuts any of so many `addresses` out, if each starts so many `clients` in an hour of which
+/// eight gateways have had their shares. The gateways have the first addresses.
+fn shuts_new_clients_out(addresses: std::ops::Range<u32>, clients: u32) -> bool {
+    const DRAWN: u64 = 40_000;
+    let mut allowance = Allowance::new(Some(300 * GB), 0, HOURS);
+    read_all(&mut allowance);
+    for from in (0..clients).flat_map(|_| addresses.clone().map(source)) {
+        allowance.answer(from, DRAWN);
+        allowance.count(Some(from), DRAWN);
+    }
+    addresses.map(source).any(|from| allowance.shuts_out(from))
+}
+
+#[test]
+fn new_clients_every_ten_seconds_or_at_hundreds_of_addresses_are_not_shut_out() {
+    assert!(!shuts_new_clients_out(0..1, 360));
+    assert!(!shuts_new_clients_out(100..900, 1));
+}
+
+/// Open: journal/bugs/tickets-node-shuts-new-clients-out.md.
+#[test]
+#[should_panic(expected = "they are shut out")]
+fn new_clients_at_the_addresses_of_six_busy_gateways_are_not_shut_out() {
+    assert!(!shuts_new_clients_out(0..6, 360), "they are shut out");
+}

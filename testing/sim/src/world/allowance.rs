@@ -103,12 +103,17 @@ impl World {
     /// answers, and chunks that are stored, count towards the asker's share as far as that goes.
     pub(super) fn ration(&mut self, node: HostId, asked: &Asked, reply: &mut Reply) {
         let (weight, has_grant) = (self.setup.chunk_weight, self.host(asked.by).shows_grant);
+        let chunk_bytes = self.network().params().chunk_bytes() as u64;
         let Some((allowance, Some(source))) = self.meter(node, asked.by) else { return };
         if is_read(&asked.request) {
             let reader = Reader { source, class: asked.request.class(), has_grant };
             let bytes = read_bytes(&reply.response).map(|bytes| bytes * weight);
             reply.response = allowance.ration(reader, reply.response.clone(), bytes);
             return;
+        }
+        if let Response::Lacks { room, makes_room, .. } = &mut reply.response {
+            let offered = allowance.offer(source, chunk_bytes) / weight;
+            (*room, *makes_room) = (offered.min(*room), *makes_room || offered < *room);
         }
         if let Some(bytes) = upload_bytes(&asked.request).filter(|_| is_stored(&reply.response)) {
             allowance.accept(source, bytes * weight);

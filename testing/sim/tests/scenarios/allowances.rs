@@ -327,3 +327,23 @@ fn a_gateway_whose_grant_is_revoked_borrows_no_more_and_its_people_hear_why() {
     gateway.exhaust(&mut world, Class::Person);
     assert!(debt(&world) < borrowed + borrowed / 100);
 }
+
+#[test]
+#[should_panic(expected = "the write has taken")]
+fn a_write_does_not_wait_for_holders_whose_share_the_gateway_has_read() {
+    for (seed, short) in [(3, 2), (4, 3), (5, 5)] {
+        let (mut world, Gateway { host, chunks }) = Gateway::new(seed);
+        let (chunk, answers) = (world.new_chunk(CHUNK), world.record(move |it| it.to == host));
+        for holder in world.holders(&chunk.0).into_iter().take(short) {
+            let address = *chunks.iter().find(|it| world.holders(it).contains(&holder)).unwrap();
+            while !answers.take().iter().any(is_short) {
+                world.inject_call(host, holder, Request::Read { address, range: None });
+                world.run_for(secs(2));
+            }
+        }
+        let began = world.now();
+        world.write(host, chunk).unwrap();
+        let time = world.now() - began;
+        assert!(time < secs(10), "the write has taken {time:?} with {short} such holders");
+    }
+}
