@@ -66,7 +66,7 @@ of the seven keepers of a chunk that is read every second. No read fails, no chu
 - Repair is not spread either. Under *Gone* it takes 318 GB each way ([custody.md](custody.md)), which is more than many allowances. Nodes would then step aside late in the
   same month, each adding to the others' repair. That was never simulated.
 - A limit that is lowered below what has been used stops the node at once, without handing over, like switching it off.
-- Packets that belong to no connection are not counted, nor the short answer that asks a dialler to prove its address. A hundredth of the allowance is kept back.
+- Packets that belong to no connection are not counted, nor the short answer that asks a dialler to prove its address, or that tells it that it is shut out (13 a second at most). A hundredth of the allowance is kept back.
 
 ## The page
 

@@ -1,6 +1,6 @@
 # A ticket's node shuts new clients out until the full hour
 
-**Open.** Found among [5,000 homes](../where-the-time-goes.md#what-else-it-found). No test in CI shows it.
+**Open** for addresses that have read their share, and otherwise fixed. Found among [5,000 homes](../where-the-time-goes.md#what-else-it-found).
 
 Six addresses each started a client without a map every ten seconds. Their ticket named only the founder, whose allowance gave each hour what 300 GB a month do.
 After twelve minutes, all new clients of all six addresses failed, until 13:00:00 exactly. Clients that had a map went on.
@@ -12,17 +12,32 @@ After twelve minutes, all new clients of all six addresses failed, until 13:00:0
 
 ## The cause
 
-We infer it from the hour's end, as the founder's accounts were not recorded. A new client asks its ticket's nodes for the way, and those answers count as rubbish (`allowance/mod.rs`).
-An address may move about 20 MB of that in an hour, and less as other addresses use theirs. Then it is shut out, and its handshakes get no answer.
+The founder's accounts were not recorded. We first inferred that a lookup's answers are rubbish, of which an address may move 20 MB. That was wrong in two ways.
 
-That is as designed, but a client cannot tell it from a dead node. Every reader of a published ticket asks the same few nodes, and 200 busy addresses leave nothing for any other.
+- **Answers are rubbish only once the address's share is gone.** Each of the six also had a gateway, which reads a fast home's share within minutes.
+- **Six addresses may move only about 3.5 MB each,** as each halves the others' limits. Twelve minutes of clients reach that at 40 to 50 KB each. That figure is calculated, and was not measured among many sections.
 
-## What helps
+`new_clients_at_the_addresses_of_six_busy_gateways_are_not_shut_out` shows this with the real `Allowance`. With the same 40 KB, one such address lasts the hour, and so do 800 addresses with one client each.
 
-Keep the map between commands, as is the default, and use a ticket that names many nodes.
+The tests found two more causes:
 
-## A proposed fix
+- **A handshake was always rubbish,** however much share was left. It takes about 4.5 KB on loopback. The 59th client of one address was shut out by a node with 3 GB, with most of its share unused.
+- **A new client mostly dialled a ticket's only node twice,** from two of its endpoints.
 
-1. A node that shuts an address out closes its first handshakes with a code for that. It allows three handshakes anyway. The client then names the cause, and the time at which it ends.
-2. The node logs once an hour how many addresses it has shut out.
-3. Measure what one new client draws from its ticket's nodes among 400 sections. It should turn to the members of the first section that it learns.
+## What is fixed
+
+| change | what it gains |
+|---|---|
+| A stranger's handshake draws on its share, by the rule for answers. | All 90 clients of that test get in. Nobody gains by it, as asking takes the same share. |
+| The first question goes from the endpoint that makes the later ones. | One handshake and not two, with a ticket of one node. With both changes, a node that has next to no share to give took 15 to 20 real clients in five runs, and 10 in one run before. |
+| A node closes with a code, and refuses dials where it ignored them, up to 128 in ten seconds. | A client that has not found the section names the cause and the full hour. |
+
+A refusal is QUIC's own, so it is not signed, and a node that is stopping sends the same. So it only changes the words of an error, and nobody waits for the hour because of it.
+A client still says that no node answers if the node is of 0.5.0, or if a flood takes all the refusals.
+
+## What is left
+
+Keep the map between commands, as is the default, and use a ticket that names many nodes. Neither of these is built:
+
+1. Give answers an account apart from reads. That would mend it, but an address in a crowd could then take more of a node's hour than it can now.
+2. Draw less. Without a checkpoint, a new client takes up to 96 steps from the genesis from each node of its ticket. That is probably most of what it draws.

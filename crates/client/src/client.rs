@@ -274,10 +274,17 @@ impl Client {
     ) -> Result<Bytes, Error> {
         match self.op(move |machine, now| machine.read_as(now, class, address, range, len)).await? {
             OpOutcome::Read(Ok(bytes)) => Ok(bytes),
-            OpOutcome::Read(Err(ReadError::Unavailable)) => Err(Error::Unavailable(address)),
+            OpOutcome::Read(Err(ReadError::Unavailable)) => match self.silence(address).await? {
+                cause @ LookupError::ShutOut => Err(Error::Lookup(cause)),
+                _ => Err(Error::Unavailable(address)),
+            },
             OpOutcome::Read(Err(ReadError::Allowance { wait })) => Err(Error::Allowance { wait }),
             other => unreachable!("a read ended in {other:?}"),
         }
+    }
+
+    async fn silence(&self, address: Address) -> Result<LookupError, Error> {
+        self.look(move |driver| driver.silence(&address)).await
     }
 
     /// Saves one chunk, and gives the proof of it. See [`WriteOptions`] for `ask_first`.
@@ -314,6 +321,9 @@ impl Client {
     ) -> Result<WriteProof, Error> {
         self.ensure_roots_notice(address).await?;
         match self.op(move |machine, now| machine.write(now, address, chunk, options)).await? {
+            OpOutcome::Written(Err(WriteError::Lookup(LookupError::NoAnswer))) => {
+                Err(Error::NotSaved(WriteError::Lookup(self.silence(address).await?)))
+            }
             OpOutcome::Written(result) => result.map_err(Error::NotSaved),
             other => unreachable!("a write ended in {other:?}"),
         }
@@ -332,6 +342,9 @@ impl Client {
 
     pub(crate) async fn locate_once(&self, address: Address) -> Result<Section, Error> {
         match self.op(move |machine, now| machine.locate(now, address)).await? {
+            OpOutcome::Located(Err(LookupError::NoAnswer)) => {
+                Err(Error::Lookup(self.silence(address).await?))
+            }
             OpOutcome::Located(result) => result.map_err(Error::Lookup),
             other => unreachable!("a lookup ended in {other:?}"),
         }
@@ -606,7 +619,11 @@ impl Client {
 
     async fn seek_checkpoint(&self) -> Result<(), Error> {
         let Some(peers) = self.first_peers.as_deref().map(Vec::from) else { return Ok(()) };
-        let answer = self.look(|driver| driver.endpoints.any().seek_checkpoint(peers)).await?.await;
+        // A ticket's only node is then dialled once, and not from two endpoints.
+        let first = peers.first().map_or(PublicKey([0; 32]), |peer| peer.key);
+        let seek =
+            move |driver: &mut Driver| driver.endpoints.towards(&first).seek_checkpoint(peers);
+        let answer = self.look(seek).await?.await;
         let (directions, peers, enough) = match answer {
             // It names members, some of whom may be dead. The founder's key is at most one of them.
             Answered::Contact(answer) => (answer.clone(), answer.peers, 2),
@@ -780,8 +797,14 @@ impl Sink for StampingClient {
         &self,
         address: Address,
     ) -> BoxFuture<'_, Result<(Prefix, Option<WriteError>), Error>> {
-        Box::pin(self.client.look(move |Driver { machine, .. }| {
-            (machine.map().anchor(&address).0, machine.held_up_by(&address))
+        Box::pin(self.client.look(move |driver| {
+            let cause = driver.machine.held_up_by(&address).map(|cause| match cause {
+                WriteError::Lookup(LookupError::NoAnswer) => {
+                    WriteError::Lookup(driver.silence(&address))
+                }
+                other => other,
+            });
+            (driver.machine.map().anchor(&address).0, cause)
         }))
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use sectionstore_net::{Incoming, Reports};
 use sectionstore_protocol::client::{Client as Machine, OpId, OpOutcome, Saved};
 use sectionstore_protocol::io::{CallId, CallResult, NetOp, Progress};
-use sectionstore_protocol::lookup::Directions;
+use sectionstore_protocol::lookup::{Directions, LookupError};
 use sectionstore_protocol::map::{Correction, Fork};
 use sectionstore_protocol::notice::Takedowns;
 use sectionstore_protocol::wire::{Call, Refusal, Reply, Response, verify_ahead};
@@ -349,6 +349,15 @@ impl Driver {
 
     pub fn now(&self) -> Time {
         Time(self.epoch.elapsed())
+    }
+
+    /// Why no node has answered for `address`. A party that knows its section has other nodes to ask than the ticket's.
+    pub fn silence(&self, address: &Address) -> LookupError {
+        let section = self.machine.map().section(address);
+        match section.is_none_or(|it| it.generation == 0) && self.endpoints.are_shut_out() {
+            true => LookupError::ShutOut,
+            false => LookupError::NoAnswer,
+        }
     }
 }
 

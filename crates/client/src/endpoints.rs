@@ -90,6 +90,11 @@ impl Endpoints {
         self.all.iter().any(|transport| transport.stats().newer_peers > 0)
     }
 
+    /// [`Transport::is_shut_out`] at any of them.
+    pub fn are_shut_out(&self) -> bool {
+        self.all.iter().any(Transport::is_shut_out)
+    }
+
     /// [`Transport::keep`], with each node at the one that calls it.
     pub fn keep(&self, nodes: &BTreeSet<PublicKey>) -> BTreeSet<PublicKey> {
         let mut parts = vec![Vec::new(); self.all.len()];

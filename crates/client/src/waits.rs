@@ -118,9 +118,14 @@ impl Waits {
         let (now, last_saved) = (Instant::now(), self.state.borrow().last_saved);
         let limit = match wait.cause {
             Chunk(_) | Fork => Duration::ZERO,
-            Lookup(LookupError::NoAnswer) if has_been_answered => self.patience.limit,
+            Lookup(LookupError::NoAnswer | LookupError::ShutOut) if has_been_answered => {
+                self.patience.limit
+            }
             // The ticket is wrong or the network is not ready, and the user is still watching.
-            Full | TooFewAdults | FounderNotRetired | Lookup(LookupError::NoAnswer)
+            Full
+            | TooFewAdults
+            | FounderNotRetired
+            | Lookup(LookupError::NoAnswer | LookupError::ShutOut)
                 if last_saved.is_none() =>
             {
                 Duration::ZERO

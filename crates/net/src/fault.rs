@@ -8,6 +8,8 @@ pub const BUSY: VarInt = VarInt::from_u32(1);
 pub const CROWDED: VarInt = VarInt::from_u32(2);
 /// Ends a stream for any other reason.
 pub const ABANDONED: VarInt = VarInt::from_u32(0);
+/// Closes a connection whose source is [shut out](sectionstore_protocol::allowance::Allowance::shuts_out).
+pub const SHUT_OUT: VarInt = VarInt::from_u32(2);
 
 /// Why a message did not get through.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

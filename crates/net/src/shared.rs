@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
+use iroh::endpoint::{ConnectionError, TransportErrorCode};
 use sectionstore_protocol::io::Source;
 use sectionstore_protocol::wire::Repeats;
 use sectionstore_protocol::{PublicKey, Time, wire};
@@ -10,6 +11,7 @@ use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 
 use crate::config::Config;
+use crate::fault::SHUT_OUT;
 use crate::frame::FrameHeader;
 use crate::meter::RELAY_BYTES;
 use crate::pacer::Pacer;
@@ -55,6 +57,8 @@ pub struct Shared {
     pub repeats: Mutex<Repeats>,
     /// The bytes are only those of closed connections.
     pub counted: Mutex<Stats>,
+    /// When a node has last said that it shuts our address out.
+    pub shut_out_at: Mutex<Option<Instant>>,
     meter_read_at: Mutex<Instant>,
     bound_at: Instant,
 }
@@ -92,6 +96,7 @@ impl Shared {
             notes: TaskTracker::new(),
             repeats: Mutex::default(),
             counted: Mutex::default(),
+            shut_out_at: Mutex::default(),
             meter_read_at: Mutex::new(Instant::now()),
             bound_at: Instant::now(),
             config,
@@ -148,7 +153,21 @@ impl Shared {
         let stranger = (!is_own_business).then(|| conn.origin.source());
         self.count_packets(stranger, bytes);
         if stranger.is_some_and(|source| meter.shuts_out(source)) {
-            conn.close("your address has had its share of this hour");
+            conn.connection.close(SHUT_OUT, b"your address has had its share of this hour");
+        }
+    }
+
+    /// Notes whether the `end` of a connection or a dial says that we are shut out.
+    pub fn hear_end(&self, end: &ConnectionError) {
+        let is_shut_out = match end {
+            ConnectionError::ApplicationClosed(close) => close.error_code == SHUT_OUT,
+            ConnectionError::ConnectionClosed(close) => {
+                close.error_code == TransportErrorCode::CONNECTION_REFUSED
+            }
+            _ => false,
+        };
+        if is_shut_out {
+            *lock(&self.shut_out_at) = Some(Instant::now());
         }
     }
 

@@ -194,6 +194,12 @@ impl Transport {
         async { swapped.await.is_ok_and(|has_all| has_all == Some(true)) }
     }
 
+    /// Whether some node has said in the last minute that it shuts our address out. That is its word, and a node that
+    /// is stopping refuses dials in the same way.
+    pub fn is_shut_out(&self) -> bool {
+        lock(&self.shared.shut_out_at).is_some_and(|at| at.elapsed().as_secs() < 60)
+    }
+
     /// Names the members of the node's section, whom no stranger can then crowd out.
     pub fn set_members(&mut self, keys: BTreeSet<PublicKey>) {
         self.shared.peers.set_members(keys);

@@ -207,7 +207,6 @@ fn one_source_gets_half_of_the_hour_and_is_shut_out_if_it_goes_on() -> Result<()
 }
 
 #[test]
-#[should_panic(expected = "it is told")]
 fn a_new_client_that_its_tickets_node_shuts_out_is_told_so() {
     let network = start("--nodes 5 --elders 4");
     let node = network.nodes().unwrap().remove(0);

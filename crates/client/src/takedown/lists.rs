@@ -125,7 +125,8 @@ impl Client {
         loop {
             match hasty.search_for_takedowns().await {
                 Err(cause @ Error::Lookup(why))
-                    if why != LookupError::NoAnswer || self.has_been_answered().await =>
+                    if !matches!(why, LookupError::NoAnswer | LookupError::ShutOut)
+                        || self.has_been_answered().await =>
                 {
                     if !waiting.outlasts(Address([0; 32]), &cause).await {
                         return Err(cause);

@@ -25,25 +25,39 @@ pub enum Decision {
     Retry,
     /// An honest peer sends its first packet again.
     Ignore,
+    /// Tell it that it is shut out, in one packet that is far shorter than its own.
+    Refuse,
 }
 
 /// The handshakes of this period.
 pub struct HandshakeLimiter {
     since: Instant,
     total: usize,
+    refused: usize,
     /// Only the proved ones, or anyone could use up another's share.
     proved: BTreeMap<Source, usize>,
 }
 
 impl HandshakeLimiter {
     pub fn new() -> Self {
-        Self { since: Instant::now(), total: 0, proved: BTreeMap::new() }
+        Self { since: Instant::now(), total: 0, refused: 0, proved: BTreeMap::new() }
     }
 
-    pub fn knock(&mut self, source: Source, is_proved: bool) -> Decision {
+    fn renew(&mut self) {
         if self.since.elapsed() >= PERIOD {
             *self = Self::new();
         }
+    }
+
+    /// For a source that is shut out. No allowance counts the refusals, so there are only few.
+    pub fn turn_away(&mut self) -> Decision {
+        self.renew();
+        self.refused += 1;
+        if self.refused <= CALM { Decision::Refuse } else { Decision::Ignore }
+    }
+
+    pub fn knock(&mut self, source: Source, is_proved: bool) -> Decision {
+        self.renew();
         if is_proved {
             let count = self.proved.entry(source).or_default();
             if *count * self.total >= SHARED {
@@ -76,6 +90,8 @@ mod tests {
         assert_eq!(handshake_limiter.knock(honest, false), Decision::Retry);
         assert_eq!(handshake_limiter.knock(honest, true), Decision::Admit);
         tokio::time::advance(PERIOD).await;
+        let refusals = (0..10_000).filter(|_| handshake_limiter.turn_away() == Decision::Refuse);
+        assert_eq!(refusals.count(), CALM);
         assert_eq!(handshake_limiter.knock(flood, false), Decision::Admit);
     }
 }

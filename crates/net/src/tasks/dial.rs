@@ -10,7 +10,7 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use iroh::endpoint::Connection;
+use iroh::endpoint::{ConnectError, ConnectingError, Connection};
 use iroh::{EndpointAddr, EndpointId, RelayUrl, TransportAddr};
 use sectionstore_protocol::{PublicKey, Reach};
 use tokio::time::{sleep, sleep_until, timeout};
@@ -151,7 +151,17 @@ async fn dial(shared: &Arc<Shared>, session: &Session, reach: &Reach) {
         let Some(outcome) = retired.run_until_cancelled(handshake).await else { continue };
         match outcome {
             Some(Ok(connection)) => return adopt(shared, key, connection, retired),
-            Some(Err(error)) => debug!(peer = ?key, "a dial failed: {error:#}"),
+            Some(Err(error)) => {
+                debug!(peer = ?key, "a dial failed: {error:#}");
+                if let ConnectError::Connecting {
+                    source: ConnectingError::ConnectionError { source, .. },
+                    ..
+                }
+                | ConnectError::Connection { source, .. } = &error
+                {
+                    shared.hear_end(source);
+                }
+            }
             None => debug!(peer = ?key, "a dial got no answer"),
         }
         return shared.count_packets(None, HANDSHAKE_BYTES);

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use iroh::endpoint::RecvStream;
 use sectionstore_protocol::allowance::{
-    Allowance, Reader, is_check, is_read, is_stored, upload_bytes,
+    Allowance, Reader, is_check, is_read, is_stored, limit_room, upload_bytes,
 };
 use sectionstore_protocol::io::Source;
 use sectionstore_protocol::notice::Credential;
@@ -216,14 +216,10 @@ impl Caller {
             return Ok((Frame::new(self.conn.protocol, priority, reply), None));
         }
         let mut reply = self.request(call, room).await?;
-        if let Response::Lacks { room, makes_room, .. } = &mut reply.response
-            && !self.shared.peers.is_member(&self.session.key)
-        {
-            let config = &self.shared.config;
-            let chunk_bytes = config.network.params().chunk_bytes() as u64;
-            let offered = config.meter.offer(self.conn.origin.source(), chunk_bytes);
-            // The next hour makes room, so the publisher must not take the disk for full.
-            (*room, *makes_room) = (offered.min(*room), *makes_room || offered < *room);
+        if !self.shared.peers.is_member(&self.session.key) {
+            let (config, source) = (&self.shared.config, self.conn.origin.source());
+            let bytes = config.network.params().chunk_bytes();
+            limit_room(&mut reply.response, bytes, || config.meter.offer(source, bytes as u64));
         }
         trusted.iter_mut().for_each(|upload| upload.is_stored = is_stored(&reply.response));
         let frame = self.ration(priority, reply, reader, upload);

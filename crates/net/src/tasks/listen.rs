@@ -66,6 +66,8 @@ async fn accept(
             caller.knock(shared, handshake_limiter, handshakes.free() < MAX_HANDSHAKES / 2);
         if verdict == Decision::Retry {
             caller.challenge(shared, incoming);
+        } else if verdict == Decision::Refuse {
+            incoming.refuse();
         } else if verdict == Decision::Admit
             && let Some(place) =
                 handshakes.take(caller.payer(shared).unwrap_or(Source::of(MEMBERS)))
@@ -165,7 +167,7 @@ impl FirstPacketSender {
             // A local network's nodes all have this one address.
             Decision::Admit
         } else if is_shut_out(ip) {
-            Decision::Ignore
+            handshake_limiter.turn_away()
         } else {
             handshake_limiter.knock(Source::of(ip), is_proved)
         }

@@ -12,6 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::inbound;
 use crate::config::PartyRole;
+use crate::meter::HANDSHAKE_BYTES;
 use crate::peers::conn::Conn;
 use crate::peers::session::Session;
 use crate::quic::alpn;
@@ -57,6 +58,11 @@ pub fn adopt(
         lock(&shared.counted).accepted += 1;
         lock(&shared.counted).strangers += u64::from(is_stranger);
         shared.peers.make_way();
+        if is_stranger {
+            // No client can ask without a handshake, so that is no rubbish while its address has a share.
+            let source = conn.origin.source();
+            shared.config.meter.served(source, HANDSHAKE_BYTES.iter().sum(), None, false);
+        }
     }
     if is_node {
         shared.meter_conn(&conn);
@@ -94,6 +100,7 @@ async fn serve(shared: Arc<Shared>, session: Arc<Session>, conn: Arc<Conn>) {
     }
     session.remove(&conn);
     shared.meter_conn(&conn);
+    conn.connection.close_reason().inspect(|reason| shared.hear_end(reason));
     let mut counted = lock(&shared.counted);
     counted.add_traffic(&conn.connection);
     counted.newer_peers += u64::from(alpn::was_too_old(&conn.connection));

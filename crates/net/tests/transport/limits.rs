@@ -267,7 +267,6 @@ async fn a_publisher_is_not_shut_out_for_chunks_that_are_still_on_their_way() {
 
 /// Their handshakes are more than the rubbish that the node allows, and less than their share.
 #[tokio::test]
-#[should_panic(expected = "is shut out")]
 async fn new_clients_of_one_address_are_not_shut_out_while_it_has_a_share() {
     let (config, allowance) = (config(0), Allowance::new(Some(30 * LEAST_BYTES), 0, 720));
     config.meter.update(|books| (books.allowance, books.credit) = (allowance, u64::MAX));
@@ -280,6 +279,22 @@ async fn new_clients_of_one_address_are_not_shut_out_while_it_has_a_share() {
         node.transport.read_meter();
         assert!(result.is_ok(), "client {number} is shut out");
     }
+}
+
+#[tokio::test]
+async fn an_address_that_is_shut_out_learns_that_without_a_handshake() {
+    let (config, mut allowance) = (config(0), Allowance::new(Some(100 * LEAST_BYTES), 0, 720));
+    allowance.count(Some(Source::of(Some([127, 0, 0, 2].into()))), LEAST_BYTES);
+    config.meter.update(|books| (books.allowance, books.credit) = (allowance, u64::MAX));
+    let mut node = Party::new(config).await;
+    let peer = node.peer.clone();
+    for (host, is_shut_out) in [(2, true), (3, false)] {
+        let listen = ([127, 0, 0, host], 0).into();
+        let mut client = Party::new(Config { listen, ..self::config(host.into()) }).await;
+        let result = node.serve_during(client.call(&peer, read(1))).await;
+        assert_eq!([result.is_err(), client.transport.is_shut_out()], [is_shut_out; 2]);
+    }
+    assert_eq!(node.transport.stats().accepted, 1);
 }
 
 #[tokio::test]

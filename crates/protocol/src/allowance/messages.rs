@@ -1,5 +1,6 @@
 //! What a message is to an allowance.
 
+use crate::chunk::footprint;
 use crate::wire::{Forwarded, Metered, ReadAnswer, Request, Response, custody};
 
 /// Whether `request` asks for a chunk's bytes.
@@ -56,4 +57,15 @@ pub fn upload_bytes(request: &Request) -> Option<u64> {
 /// Whether `response` to such a request says that the chunk is stored.
 pub fn is_stored(response: &Response) -> bool {
     matches!(response, Response::Receipt(_) | Response::Custody(custody::Response::Noted { .. }))
+}
+
+/// Has a `response` that names its room name no more than the allowance [offers](super::Allowance::offer).
+pub fn limit_room(response: &mut Response, chunk_bytes: usize, offer: impl FnOnce() -> u64) {
+    let Response::Lacks { room, makes_room, .. } = response else { return };
+    match offer() {
+        offered if offered >= *room => {}
+        room if room < footprint(chunk_bytes as u32) => *response = Response::Rationed { room },
+        // The next hour makes room, so the publisher must not take the disk for full.
+        offered => (*room, *makes_room) = (offered, true),
+    }
 }

@@ -38,7 +38,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-pub use messages::{is_check, is_read, is_stored, read_bytes, upload_bytes};
+pub use messages::{is_check, is_read, is_stored, limit_room, read_bytes, upload_bytes};
 pub use readers::Reader;
 
 use crate::io::Source;

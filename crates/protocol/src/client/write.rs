@@ -12,8 +12,8 @@
 //!   again. Holders keep the chunk of a write that fails, as they cannot tell it from a saved one.
 //! - **A write that has taken [`STALE`] asks the holders once more** after the confirmation, without
 //!   the bytes, as their copies may have been destroyed while it waited.
-//! - **Holders that are out of reach or refuse are tried through a forwarder**, if the write cannot
-//!   do without them. [`reach`] finds them out within seconds.
+//! - **Holders that are out of reach, refuse, or have no share left for this publisher are tried through a
+//!   forwarder**, if the write cannot do without them. [`reach`] finds them out within seconds.
 //! - **If they go on refusing, the write appeals** to every elder. Each passes it on, and reports a
 //!   holder that keeps refusing it. So the write gets its receipt, or other holders.
 //!
@@ -299,7 +299,9 @@ impl Write {
         }
         let room = match response {
             // It was under way when the nonce changed.
-            Some(Response::Receipt(_) | Response::Lacks { .. }) if nonce != self.receipt.nonce => {
+            Some(Response::Receipt(_) | Response::Lacks { .. } | Response::Rationed { .. })
+                if nonce != self.receipt.nonce =>
+            {
                 *holder.stage(way) = HolderStage::Idle;
                 return Ok(());
             }
@@ -310,7 +312,7 @@ impl Write {
                 self.progressed = cx.age();
                 return Ok(());
             }
-            Some(Response::Lacks { room, .. })
+            Some(Response::Lacks { room, .. } | Response::Rationed { room })
                 if *holder.stage(way) == HolderStage::Asked && room >= needed =>
             {
                 *holder.stage(way) = HolderStage::Invited;

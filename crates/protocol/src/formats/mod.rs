@@ -233,7 +233,8 @@ fn every_variant_of_what_is_sent_or_stored_has_its_committed_bytes() {
     let age = wire::VersionAge { number: 3, age: std::time::Duration::from_millis(1500) };
     let knocked =
         wire::Response::Knocked { socket: ([192, 0, 2, 1], 7000).into(), is_answered: true };
-    check(fixtures, "responses-6", &[wire::Response::VersionAges(vec![age]), knocked]);
+    let rationed = wire::Response::Rationed { room: 1000 };
+    check(fixtures, "responses-6", &[wire::Response::VersionAges(vec![age]), knocked, rationed]);
     check_messages(fixtures, "notes", &messages::notes(&parts));
     let note = wire::Note { tip: parts.section.tip(), body: wire::NoteBody::Forked };
     check(fixtures, "notes-5", &[note]);

@@ -329,6 +329,11 @@ pub enum Response {
         is_answered: bool,
     },
     Metered(Metered),
+    /// In the place of [`Self::Lacks`], if the node's allowance has less than a whole chunk for the caller in this hour.
+    Rationed {
+        /// What it would still take from the caller.
+        room: u64,
+    },
 }
 
 /// A node's word that a version was decided at least this long ago.

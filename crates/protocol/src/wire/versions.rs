@@ -47,6 +47,9 @@ impl Versioned for Reply {
         let response = match &self.response {
             _ if protocol >= CLASSES => return codec::encode(self),
             Response::Metered(metered) => metered.answer.clone().into(),
+            &Response::Rationed { room } => {
+                Response::Lacks { room, makes_room: true, in_outage: false }
+            }
             Response::Refused(Refusal::Allowance { .. }) => Response::Refused(Refusal::Busy),
             _ => return codec::encode(self),
         };
@@ -89,6 +92,10 @@ mod tests {
         let (short, busy) = (Refusal::Allowance { seconds: 9 }, Refusal::Busy);
         for (new, old) in [
             (Response::Refused(short), Response::Refused(busy)),
+            (
+                Response::Rationed { room: 7 },
+                Response::Lacks { room: 7, makes_room: true, in_outage: false },
+            ),
             (Response::Refused(short).with_left(left), Response::Refused(busy)),
             (Response::Whole("page".into()).with_left(left), Response::Whole("page".into())),
         ] {

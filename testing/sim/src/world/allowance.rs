@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sectionstore_protocol::allowance::{
-    Allowance, Level, Reader, is_read, is_stored, read_bytes, upload_bytes,
+    Allowance, Level, Reader, is_read, is_stored, limit_room, read_bytes, upload_bytes,
 };
 use sectionstore_protocol::codec;
 use sectionstore_protocol::io::Source;
@@ -103,7 +103,7 @@ impl World {
     /// answers, and chunks that are stored, count towards the asker's share as far as that goes.
     pub(super) fn ration(&mut self, node: HostId, asked: &Asked, reply: &mut Reply) {
         let (weight, has_grant) = (self.setup.chunk_weight, self.host(asked.by).shows_grant);
-        let chunk_bytes = self.network().params().chunk_bytes() as u64;
+        let chunk_bytes = self.network().params().chunk_bytes();
         let Some((allowance, Some(source))) = self.meter(node, asked.by) else { return };
         if is_read(&asked.request) {
             let reader = Reader { source, class: asked.request.class(), has_grant };
@@ -111,10 +111,9 @@ impl World {
             reply.response = allowance.ration(reader, reply.response.clone(), bytes);
             return;
         }
-        if let Response::Lacks { room, makes_room, .. } = &mut reply.response {
-            let offered = allowance.offer(source, chunk_bytes) / weight;
-            (*room, *makes_room) = (offered.min(*room), *makes_room || offered < *room);
-        }
+        limit_room(&mut reply.response, chunk_bytes, || {
+            allowance.offer(source, chunk_bytes as u64) / weight
+        });
         if let Some(bytes) = upload_bytes(&asked.request).filter(|_| is_stored(&reply.response)) {
             allowance.accept(source, bytes * weight);
         }

@@ -329,7 +329,6 @@ fn a_gateway_whose_grant_is_revoked_borrows_no_more_and_its_people_hear_why() {
 }
 
 #[test]
-#[should_panic(expected = "the write has taken")]
 fn a_write_does_not_wait_for_holders_whose_share_the_gateway_has_read() {
     for (seed, short) in [(3, 2), (4, 3), (5, 5)] {
         let (mut world, Gateway { host, chunks }) = Gateway::new(seed);
