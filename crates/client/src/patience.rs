@@ -463,10 +463,19 @@ impl<S: Sections> ChunkSource for Patient<S> {
                     return Err(Error::Unavailable(chunk));
                 }
                 let mut read = self.source.read(chunk, range.clone(), len).await;
+                // While other nodes answer, the section may only be away, and is waited for.
+                if matches!(read, Err(Error::Lookup(LookupError::ShutOut)))
+                    && self.sections.is_in_touch(chunk).await
+                {
+                    read = Err(Error::Unavailable(chunk));
+                }
                 match (&read, renews.filter(may_be_shut_out)) {
                     (Err(Error::Allowance { wait }), _) => renews = Some(Instant::now() + *wait),
                     (
-                        Err(Error::Unavailable(_) | Error::Lookup(LookupError::NoAnswer)),
+                        Err(
+                            Error::Unavailable(_)
+                            | Error::Lookup(LookupError::NoAnswer | LookupError::ShutOut),
+                        ),
                         Some(at),
                     ) => {
                         read = Err(Error::Allowance { wait: at - Instant::now() });
