@@ -1001,7 +1001,7 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | `endless_new_keys_replace_the_endpoint_and_no_call_fails` | The member whose dials count the endpoints [could miss some](chance-failures.md#two-on-a-busy-machine-before-060). Each new key now waits for the member's next answer. The keys and the reads are the same, and it demands three replacements and not two. | as strict, by an independent reading: every call must still succeed, through one more replacement. Two replacements during one dial happened only by chance. |
 | `a_copy_of_the_stock_has_no_volunteers_key_…` | Its node could [take a seat before the test saw it as an adult](chance-failures.md#a-node-that-is-an-adult-for-a-fifth-of-a-second). An elder now counts as an adult, which it is. | As strict, by an independent reading. Only a promoted member has a seat, so the node must still have taken the address. A joiner or newcomer still does not count, and the later demands are the same. |
 | `s39_from_the_second_night_next_to_nothing_is_fetched`, and the scenarios that drop or record fetches | The first counted calls as chunks, and a [bundle](small-files.md) asks for several. It counts each chunk that is asked for, against the same limits. The filters of the others now match bundles too. A scripted liar hears a bundle as a fetch of its first chunk, so it withholds all that it did. Where a few bytes stand for a large chunk, nodes send no bundles. | As strict, by an independent test. `s39` counts 3,906, 363, 20 and 203 chunks with bundles, and 3,906, 363, 20 and 198 without. The filters now match more. Whatever else matches only a plain fetch or answer is a liar's, a newcomer's, or about large chunks. But with weighted chunks alone on slow links, no scenario timed a bundle, and that [hid a fault](checks/0.6.0-t-store.md). One does now. |
-| A fleet's new clients and new gateways | Their ticket named only the founder, who [shut their addresses out](bugs/tickets-node-shuts-new-clients-out.md). It now names 16 of today's adults, as in `lab run`. The fault stays open. | **Laxer,** by an independent reading. The workload was changed after a failure, and the test was not wrong: a published ticket does name the same few nodes for months. The 16 are drawn anew each minute at each machine, so no node sees more than six new clients of an address in a row, and no ticket names a node that died long ago. A clean run therefore says nothing of a published ticket. Only the first clients and gateways, and a `stale` phase's, keep the founder's. No judge's demand has changed, and each machine adds a lookup of every section a minute. It is tolerable only while the fault has its expected failure, which it lacked and now has. Go back to a fixed ticket when that is mended. |
+| A fleet's new clients and new gateways | Their ticket named only the founder, who [shut their addresses out](bugs/tickets-node-shuts-new-clients-out.md). For a while it named 16 of today's adults, as in `lab run`. **That was undone** after this verdict, so a fleet shows the fault until it is mended. | **Laxer,** by an independent reading. The workload was changed after a failure, and the test was not wrong: a published ticket does name the same few nodes for months. The 16 are drawn anew each minute at each machine, so no node sees more than six new clients of an address in a row, and no ticket names a node that died long ago. A clean run therefore says nothing of a published ticket. Only the first clients and gateways, and a `stale` phase's, keep the founder's. No judge's demand has changed, and each machine adds a lookup of every section a minute. It is tolerable only while the fault has its expected failure, which it lacked and now has. |
 | The judge of reads' bytes | It makes a record's bytes once for each distinct right answer. A wrong one is judged each time. | As strict, by an independent reading. The key has all that the comparison uses: every seed, the range, the hash, the length and whether it was cut. Only an answer that has been compared and found right gets in, and a right answer drew no other demand before. A wrong one is still a violation that no loss excuses. |
 | `known-bugs/s3/time-goes-forward.py`, and the two seeded tests of edits' notes | [The bug is fixed](bugs/time-goes-forward.md#the-fix-the-notice-names-the-note), and the script's case is part of `mistakes` in `s3_faults.py`. The seeded tests keep their seeds, histories and demands in `s3/tests/withdrawn.rs`, where the steward now writes the note. | As strict, by an independent reading. The two seeded tests differ only in who writes the note. `mistakes` has the script's theft, its cure through S3 and both demands, though at a new gateway and not a running one, which the new seeded test covers. None has a new file after a fast clock's version, and [that fails](bugs/time-goes-forward.md#an-independent-test). |
 | Two assertions of `prepare`'s tests: that a second run passes, and that `put` only warns of a master that has gone | [An independent test](checks/0.6.0-t-prepare.md) found that both let an unredacted form through. Both commands must now fail. Neither was released. | stricter |

@@ -143,7 +143,7 @@ All 180 became adults: after 16 s in the median, 30 s for nine in ten, and 43 s 
 
 ### What else it found
 
-- **[A ticket's only node shut new clients out](bugs/tickets-node-shuts-new-clients-out.md)** for ten minutes. That failed 3,217 of the library's reads of saved chunks and 1,715 writes, and kept the gateways for names from starting. So reads by name in a blackout were not measured. The lab's tickets now name 16 nodes.
+- **[A ticket's only node shut new clients out](bugs/tickets-node-shuts-new-clients-out.md)** for ten minutes. That failed 3,217 of the library's reads of saved chunks and 1,715 writes, and kept the gateways for names from starting. So reads by name in a blackout were not measured.
 - **A queue of 300 to 400 MiB stood for 80 s at a starved gateway,** and reads waited up to 41 s. People should have been refused after 6 s. The gateway judged whether the queue was shrinking by the expected wait, which swings with its speed. It now goes by the queue's bytes. In a model whose speed swings between 40 and 100 MiB/s, that took p99 from 12.9 to 3.4 s. It has not run on real machines.
 - **[One upload in a hundred took 43 s](bugs/uploads-wait-for-busy-holders.md),** as the gateway's reads had used up its share at two holders. The simulator has confirmed that, and it is mended.
 - **The judge took seven minutes,** as it made each read's bytes again. It now does that once for each record, and gave the same verdict in three, on another machine. Signatures are most of the rest.

@@ -61,8 +61,12 @@ impl Observer {
     /// One that keeps looking at the whole network.
     pub fn start(client: Client, ticket: Ticket, recorder: Recorder) -> Self {
         let observer = Self::new(client, ticket, recorder);
-        let fetcher = observer.clone();
-        tokio::spawn(observer.clone().look_every(POLL));
+        let (mapper, fetcher) = (observer.clone(), observer.clone());
+        tokio::spawn(async move {
+            while mapper.look().await.is_ok() {
+                sleep(POLL).await;
+            }
+        });
         tokio::spawn(async move {
             loop {
                 fetcher.fetch().await;
@@ -70,13 +74,6 @@ impl Observer {
             }
         });
         observer
-    }
-
-    /// Keeps its sections and its ticket fresh, until the client is closed.
-    pub async fn look_every(self, pause: Duration) {
-        while self.look().await.is_ok() {
-            sleep(pause).await;
-        }
     }
 
     /// The latest that was seen of each section.

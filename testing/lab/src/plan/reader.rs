@@ -17,7 +17,7 @@ use sectionstore_checker::record::{
     Acknowledgment, Answer, Event, Millis, Read, Span, Written, now,
 };
 use sectionstore_client::Client;
-use sectionstore_protocol::{Address, Ticket};
+use sectionstore_protocol::Address;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
@@ -49,8 +49,6 @@ const CRAWLERS: u32 = 64;
 const UPLOADS: std::ops::Range<u64> = SCANS.start.midpoint(SCANS.end)..SCANS.end;
 /// Links that are worked out at once, each with its record in memory.
 const LINKS_AT_ONCE: usize = 16;
-/// New clients get other nodes in their tickets this often. One node would shut their address out in minutes.
-const NEW_TICKET_EVERY: Duration = Duration::from_secs(60);
 /// The folder of the map for a `stale` phase.
 const OLD_MAP: &str = "old-map";
 
@@ -78,9 +76,8 @@ pub fn play(share: &Share) -> Result<()> {
         let connect = || Client::connect(&kit.ticket, None);
         let clients = try_join_all((0..CLIENTS).map(|_| connect())).await?;
         let observer = Observer::new(connect().await?, kit.ticket.clone(), share.recorder.clone());
-        let looker = tokio::spawn(observer.clone().look_every(NEW_TICKET_EVERY));
         let mut rng = fastrand::Rng::with_seed(!share.plan.seed ^ share.number as u64);
-        let (gateway, recorder) = (share.gateway("map", &kit.ticket)?, share.recorder.clone());
+        let (gateway, recorder) = (share.gateway("map")?, share.recorder.clone());
         let load = RecordedLoad::new(clients, gateway, kit.grant.clone(), recorder, rng.u64(..));
         let times = Times::create(&share.out)?;
         let meter =
@@ -105,12 +102,9 @@ pub fn play(share: &Share) -> Result<()> {
             }
             match phase.kind {
                 Kind::Cold | Kind::New => {
-                    let gateway = share.gateway(&format!("map-{nth}"), &observer.ticket())?;
-                    reader.load.replace_gateway(gateway)
+                    reader.load.replace_gateway(share.gateway(&format!("map-{nth}"))?)
                 }
-                Kind::Stale => reader.load.replace_gateway(share.gateway(OLD_MAP, &kit.ticket)?),
-                // Or the last fetch of history would be of every section.
-                Kind::Finish => looker.abort(),
+                Kind::Stale => reader.load.replace_gateway(share.gateway(OLD_MAP)?),
                 _ => {}
             }
             match phase.kind {
@@ -153,12 +147,12 @@ impl Share<'_> {
         if self.kit.network.params().chunk_bytes() == PAGE_BYTES { PAGES } else { 1 }
     }
 
-    fn gateway(&self, map: &str, ticket: &Ticket) -> Result<GatewayProcess> {
+    fn gateway(&self, map: &str) -> Result<GatewayProcess> {
         GatewayProcess::with_cache(
             std::process::Command::new(&self.plan.paths.binary),
             &self.out,
             map,
-            ticket,
+            &self.kit.ticket,
             &self.kit.grant,
             self.plan.cache_mib,
         )
