@@ -3,17 +3,20 @@
 //! The runtime gives each connection a turn, so an address with 1,000 connections would get 1,000 turns for
 //! another reader's one. Here each address has a few places in the runtime's queue, and its other
 //! connections wait for those. Nothing is refused, and an address that is alone still gets every core.
+//!
+//! A connection wakes itself after each piece of a response. It then goes on within its turn. Otherwise a record
+//! would pass through the runtime's queue 64 times, and wake another thread each time.
 
 use std::hash::{BuildHasher, RandomState};
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::task::Poll;
+use std::task::{Context, Poll, Wake, Waker};
 use std::time::Instant;
 
-use futures_util::{pending, poll};
 use sectionstore_protocol::io::Source;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 
 /// Addresses are hashed to so many queues, as in stochastic fair queueing. So the table never grows, and one
 /// reader in so many shares a crawler's queue.
@@ -40,6 +43,16 @@ pub(crate) struct Account<'a> {
     queue: AtomicUsize,
 }
 
+/// What wakes a connection's work. It troubles the runtime only if that work is waiting.
+#[derive(Default)]
+struct Bell(Notify);
+
+impl Wake for Bell {
+    fn wake(self: Arc<Self>) {
+        self.0.notify_one();
+    }
+}
+
 impl Processor {
     pub fn new() -> Self {
         let places = PLACES_PER_THREAD * Handle::current().metrics().num_workers();
@@ -64,7 +77,8 @@ impl Account<'_> {
 
     /// Does `work`, which has a place only while it runs, and none while it waits.
     pub async fn run<T>(&self, work: impl Future<Output = T>) -> T {
-        let mut work = pin!(work);
+        let (mut work, bell) = (pin!(work), Arc::new(Bell::default()));
+        let waker = Waker::from(bell.clone());
         loop {
             let Queue { places, worked_nanos } = &self.processor.queues[self.queue.load(Relaxed)];
             let place = places.acquire().await;
@@ -73,12 +87,12 @@ impl Account<'_> {
                 tokio::task::yield_now().await;
             }
             let began = Instant::now();
-            let polled = poll!(&mut work);
+            let polled = work.as_mut().poll(&mut Context::from_waker(&waker));
             worked_nanos.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
             drop(place);
             match polled {
                 Poll::Ready(done) => return done,
-                Poll::Pending => pending!(),
+                Poll::Pending => bell.0.notified().await,
             }
         }
     }
@@ -86,8 +100,6 @@ impl Account<'_> {
 
 #[tokio::test]
 async fn a_thousand_connections_of_one_address_get_few_more_turns_than_one_of_another() {
-    use std::sync::Arc;
-
     let (processor, turns) = (Arc::new(Processor::new()), Arc::new(AtomicUsize::new(0)));
     let mut sources = (1..).map(|last| Source::of(Some([10, 0, last, 1].into())));
     let crawler = sources.next().unwrap();
