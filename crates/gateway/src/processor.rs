@@ -119,3 +119,25 @@ async fn a_thousand_connections_of_one_address_get_few_more_turns_than_one_of_an
     connect(reader).await.unwrap();
     assert!(turns.load(Relaxed) < 200, "the reader's ten turns took {turns:?}");
 }
+
+#[tokio::test]
+async fn work_that_wakes_itself_goes_on_without_the_runtime_until_its_turn_is_over() {
+    let processor = Processor::new();
+    let account = processor.account(Source::of(None));
+    let (mut polls, mut turns) = (0, 0);
+    let mut run = pin!(account.run(std::future::poll_fn(|cx| {
+        polls += 1;
+        // So a slow machine ends a turn early only if it stalls within one poll.
+        let worked = &processor.queues[account.queue.load(Relaxed)].worked_nanos;
+        let before = if polls % 20 == 0 { QUANTUM_NANOS } else { 0 };
+        worked.store(before, Relaxed);
+        cx.waker().wake_by_ref();
+        if polls == 100 { Poll::Ready(()) } else { Poll::Pending }
+    })));
+    std::future::poll_fn(|cx| {
+        turns += 1;
+        run.as_mut().poll(cx)
+    })
+    .await;
+    assert!((5..50).contains(&turns), "100 polls took {turns} turns");
+}
