@@ -52,6 +52,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [hostile-input.md](hostile-input.md) | Fuzzing, floods, and what a stranger may cost. |
 | [baseline-0.5.0.md](baseline-0.5.0.md) | Benchmarks of crawls, capacity, first views, joins and deaths, and 0.5.0 in each. |
 | [after-people-first.md](after-people-first.md) | The main job, a crawl, cached files and first views after the gate for people, in turn with 0.5.0. |
+| [small-gains.md](small-gains.md) | Small savings of a gateway's processor, each by itself; a crawl's start; first views after ten idle minutes. |
 | [load.md](load.md) | A load generator that hides nothing. |
 | [fleets.md](fleets.md) | Running thousands of real processes without a conductor. |
 | [full-size.md](full-size.md) | The runs of 25,000 nodes, real and simulated, and a million on paper. |

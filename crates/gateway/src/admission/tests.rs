@@ -221,6 +221,26 @@ async fn a_crawl_at_three_times_the_capacity_fails_no_person_and_gets_the_rest()
     }
 }
 
+/// Open: journal/bugs/a-crawls-start-passes-for-a-flood.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "people were refused")]
+async fn the_first_requests_of_a_crawl_at_twice_the_capacity_are_never_taken_for_a_flood() {
+    assert_eq!(refused_as_crawls_begin(100).await, 0, "people were refused");
+}
+
+/// How many people are refused, in all, as forty crawls from 64 addresses begin.
+async fn refused_as_crawls_begin(per_second: u32) -> usize {
+    let mut count = 0;
+    for seed in 0..40 {
+        let gateway = Gateway::new();
+        let arrivals = random(per_second, 4, 5 + seed).map(|after| after + 2 * SECOND);
+        let crawl = gateway.offer(arrivals, |number| CRAWLER + number % 64, RECORD);
+        let people = gateway.offer(random(11, 5, 100 + seed), |number| number, RECORD);
+        count += refused(&tokio::join!(people, crawl).0);
+    }
+    count
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_crawl_that_fills_the_links_of_few_nodes_fails_no_person() {
     let calm = p99(&Gateway::among_few(60).people(120).await);
