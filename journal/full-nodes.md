@@ -66,4 +66,5 @@ A read, vote or probe that arrives during a pause waits for its end, up to 8 ms.
 
 **That reads pay nothing is not shown.** No read failed, but this machine was too busy to time them. In three runs of the row `beside`, the medians were 214, 274 and 219 ms, and for 0.5.0 they were 275, 152 and 162.
 Calm reads after a save had a median of 192 ms, and 231 before it. One way in which they could pay: acknowledgments that come late may make a sender take its uplink for slower than it is.
+[A later trial](small-gains.md#under-faults-on-the-same-nodes) switched the pauses on and off, and found at most 3 to 5% at the p99.
 If a quiet machine shows that, try pauses of 4 ms with every second packet acknowledged, which gained nearly as much in its one run.
