@@ -4,6 +4,9 @@
 //! *greeted*: a first [ping](super::probes) opens the connection, and a second measures the round trip.
 //! A node that does not answer, or that soon closes the connection, is greeted ever more seldom. So a client
 //! does not fight for a place at a crowded node, nor spend the allowance of one that has shut it out.
+//!
+//! A node whose connection has ended is silent until it answers. In a blackout there are thousands of those, and
+//! pings would take minutes to show it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -23,6 +26,8 @@ const AT_ONCE_OF_MANY: usize = 32;
 
 #[derive(Debug, Default)]
 pub(super) struct Greetings {
+    /// As the driver last said.
+    connected: BTreeSet<PublicKey>,
     waiting: Vec<PublicKey>,
     /// When each was last greeted, and how often just before.
     last: BTreeMap<PublicKey, (Time, u32)>,
@@ -50,6 +55,9 @@ impl Shared {
             let (is_connected, mut last) =
                 (connected.contains(&key), before.last.get(&key).copied());
             self.speeds.set_connected(now, key, is_connected);
+            if !is_connected && before.connected.contains(&key) && !self.speeds.is_silent(&key) {
+                self.speeds.failed(now, key);
+            }
             // A lookup opens a connection too, and measures nothing.
             if is_connected && self.speeds.answers(&key) {
                 last.take_if(|(at, _)| now - *at >= PAUSES.1);
@@ -58,8 +66,9 @@ impl Shared {
             }
             self.greetings.last.extend(last.map(|last| (key, last)));
         }
+        self.greetings.connected = connected.clone();
         // Dead homes lie together in a blackout, and must not hold up those that were never tried.
-        let Greetings { waiting, last } = &mut self.greetings;
+        let Greetings { waiting, last, .. } = &mut self.greetings;
         self.rng.shuffle(waiting);
         waiting.sort_by_cached_key(|key| !last.contains_key(key));
         self.speeds.sweep(now);

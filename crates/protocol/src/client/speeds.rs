@@ -4,8 +4,8 @@
 //! is taken to be typical. One that has been left out is probed now and then, and the older its
 //! estimate is, the less that counts against a new sample.
 //!
-//! A node that has failed to answer is *silent* until it answers, as a rule to a [probe](super::probes). One that
-//! has sent wrong bytes is *banned* for a while. Reads turn to those last.
+//! A node that has failed to answer, or whose kept connection has ended, is *silent* until it answers, as a rule to a
+//! [probe](super::probes). One that has sent wrong bytes is *banned* for a while. Reads turn to those last.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

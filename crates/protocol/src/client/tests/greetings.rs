@@ -49,3 +49,22 @@ fn a_home_that_is_dead_or_keeps_closing_its_connection_is_greeted_every_two_minu
     greet_for(&mut town, 120, &lost);
     assert!(!town.world.client.shared.speeds.is_silent(&lost[1]));
 }
+
+#[test]
+fn no_read_asks_a_home_whose_connection_has_ended_before_that_home_answers_again() {
+    let mut town = Town::new(1);
+    greet_for(&mut town, 10, &[]);
+    let lost = Vec::from_iter(town.homes.keys().copied().step_by(2));
+    lost.iter().for_each(|key| town.homes.get_mut(key).unwrap().is_dark = true);
+    let reads = |town: &Town| lost.iter().map(|key| town.homes[key].reads).sum::<u32>();
+    let connected = town.homes.keys().copied().skip(1).step_by(2).collect();
+    town.world.client.greet(town.world.now, &connected);
+    // These end before the first greeting has failed.
+    town.read(&town.chunks_with(100), 10, 50);
+    assert_eq!(reads(&town), 0);
+
+    town.homes.values_mut().for_each(|home| home.is_dark = false);
+    greet_for(&mut town, 10, &[]);
+    town.read(&town.chunks_with(100), 10, 50);
+    assert!(reads(&town) > 0);
+}
