@@ -202,6 +202,7 @@ impl Client {
             let homes = driver.machine.homes();
             let connected = driver.endpoints.keep(&homes);
             driver.machine.greet(driver.now(), &connected);
+            driver.machine.check_trips(driver.now(), |home| driver.endpoints.round_trip(home));
             (connected.len(), homes.len())
         })
         .await

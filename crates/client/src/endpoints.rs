@@ -98,6 +98,11 @@ impl Endpoints {
         kept.flat_map(|(transport, part)| transport.keep(BTreeSet::from_iter(part))).collect()
     }
 
+    /// [`Transport::round_trip`], at the one that calls `node`.
+    pub fn round_trip(&self, node: &PublicKey) -> Option<Duration> {
+        self.all[place(node, self.all.len())].round_trip(node)
+    }
+
     pub fn execute(&mut self, op: NetOp) {
         match &op {
             NetOp::Call { to, .. } => self.towards(&to.key).execute(op),

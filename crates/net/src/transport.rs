@@ -210,6 +210,11 @@ impl Transport {
         self.shared.peers.keep(nodes)
     }
 
+    /// The smoothed round trip of the open connection to `node`. Keep-alives measure it too.
+    pub fn round_trip(&self, node: &PublicKey) -> Option<Duration> {
+        self.shared.peers.session(*node).round_trip()
+    }
+
     /// Starts `op`. It never waits.
     pub fn execute(&mut self, op: NetOp) {
         match op {

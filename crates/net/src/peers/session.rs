@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use sectionstore_protocol::{PublicKey, Reach};
 use tokio::sync::{Semaphore, watch};
@@ -66,6 +67,12 @@ impl Session {
     /// Whether a call would find an open connection.
     pub fn is_connected(&self) -> bool {
         self.state.borrow().best(None).is_some()
+    }
+
+    /// That connection's, unless it has no path just now.
+    pub fn round_trip(&self) -> Option<Duration> {
+        let conn = self.state.borrow().best(None)?;
+        Some(conn.rtt()).filter(|rtt| !rtt.is_zero())
     }
 
     /// Whether it would take this one.

@@ -102,6 +102,12 @@ impl LinkEstimate {
         self.correct([1.0, 0.0], took.div_duration_f64(self.trip()), NOISE / 4.0);
     }
 
+    /// Grows less sure of the round trip if it is far from one that `took` so long.
+    pub fn doubt_trip(&mut self, took: Duration) {
+        let error = log(took.div_duration_f64(self.trip()));
+        self.variances[0] = self.variances[0].max((error * error / 8.0).min(FIRST_VARIANCES[0]));
+    }
+
     /// So many `bytes` of a reply have arrived within `spread`.
     pub fn learn_rate(&mut self, bytes: u32, spread: Duration) {
         let spread = spread.max(BLUR / 4);

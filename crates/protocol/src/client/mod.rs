@@ -297,6 +297,16 @@ impl Client {
         self.shared.greet(connected);
     }
 
+    /// Corrects the first measures of idle homes by `round_trip`, which gives that of an open connection. Such a
+    /// driver calls this as often as it greets.
+    pub fn check_trips(
+        &mut self,
+        now: Time,
+        round_trip: impl Fn(&PublicKey) -> Option<std::time::Duration>,
+    ) {
+        self.shared.speeds.check_trips(now, round_trip);
+    }
+
     /// Whether some who are being greeted have yet to answer or fail, and that takes only seconds more.
     pub fn is_greeting(&self) -> bool {
         self.shared.probes.is_greeting() && !self.shared.greetings.are_many()

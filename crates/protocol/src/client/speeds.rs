@@ -47,6 +47,9 @@ const REPORTED_TRIP: Duration = Duration::from_millis(15);
 const MEMORY: Duration = Duration::from_secs(24 * 3600);
 /// A client's transport closes a connection that has been unused for this long.
 const CONNECTED: Duration = Duration::from_secs(300);
+/// An estimate that no call has revised for so long is checked against the transport's round trip, so many times in
+/// all. Later, a node that answers more slowly than its link is right to seem far.
+const TRIP_CHECKS: (Duration, u8) = (Duration::from_secs(50), 12);
 /// When a hedged request wins, the slower node's time is not known. It is taken to be this many
 /// times what it had taken so far.
 const OVERTAKEN: f64 = 1.5;
@@ -144,6 +147,8 @@ struct NodeSpeed {
     delivered_kib: u32,
     link: Option<LinkEstimate>,
     measured: Time,
+    /// When its round trip was last checked, and how often.
+    checked: (Time, u8),
     least_trip: LeastTrip,
     asked_at: Option<Time>,
     /// Its recent copies less its recent misses, as a spare and beyond.
@@ -388,6 +393,24 @@ impl Speeds {
         self.node(key).least_trip.note(now, trip);
         self.revise_typical(|link| link.learn_trip(trip));
         self.revise(now, key, |link| link.learn_trip(trip));
+    }
+
+    /// Lowers the round trips of unused nodes to those of their `keep_alives`. The first measure may have met a queue,
+    /// and no short read would ever ask such a node again.
+    pub fn check_trips(&mut self, now: Time, keep_alives: impl Fn(&PublicKey) -> Option<Duration>) {
+        for (key, node) in &mut self.nodes {
+            if node.checked.1 < TRIP_CHECKS.1
+                && now - node.measured.max(node.checked.0) >= TRIP_CHECKS.0
+                && let Some(link) = &mut node.link
+                && let Some(trip) = keep_alives(key)
+            {
+                node.checked = (now, node.checked.1 + 1);
+                if trip < link.trip() {
+                    link.doubt_trip(trip);
+                    link.learn_trip(trip);
+                }
+            }
+        }
     }
 
     /// The reply of `key` to call `id` has got this far.

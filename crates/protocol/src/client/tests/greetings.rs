@@ -1,6 +1,7 @@
 //! Whom a client that stays connected greets in a [`Town`], and how often.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::town::Town;
 use crate::PublicKey;
@@ -67,4 +68,35 @@ fn no_read_asks_a_home_whose_connection_has_ended_before_that_home_answers_again
     greet_for(&mut town, 10, &[]);
     town.read(&town.chunks_with(100), 10, 50);
     assert!(reads(&town) > 0);
+}
+
+/// Greets while each home has a queue of up to so many ms, and is idle for ten minutes. Gives how many of 40 short
+/// reads then go to homes that are over 100 ms away.
+fn far_reads(seed: u64, queue: u32, checks_trips: bool) -> u32 {
+    let mut town = Town::new(seed);
+    let mut queues = BTreeMap::from_iter(town.homes.keys().map(|key| (*key, 0)));
+    queues.values_mut().for_each(|ms| *ms = town.rng.u32(..=queue));
+    town.homes.iter_mut().for_each(|(key, home)| home.trip += queues[key]);
+    greet_for(&mut town, 5, &[]);
+    town.homes.iter_mut().for_each(|(key, home)| home.trip -= queues[key]);
+    for keep_alives in 0..24 {
+        greet_for(&mut town, 25, &[]);
+        // QUIC's smoothed round trip forgets an eighth with each.
+        let left = |key: &PublicKey| (0..=keep_alives).fold(queues[key], |ms, _| ms * 7 / 8);
+        let trip = |key: &_| Duration::from_millis((town.homes[key].trip + left(key)).into());
+        town.world.client.check_trips(town.world.now, |key| checks_trips.then(|| trip(key)));
+    }
+    for chunk in &town.chunks_with(1)[..40] {
+        town.world.client.read(town.world.now, *chunk, Some(0..16_384), 16_384);
+    }
+    town.wait(1);
+    town.homes.values().filter(|home| home.trip > 100).map(|home| home.reads).sum()
+}
+
+#[test]
+fn an_idle_client_finds_the_near_homes_although_its_greetings_have_met_queues() {
+    let [calm, unchecked, checked] = [(0, false), (300, false), (300, true)]
+        .map(|(queue, checks)| (0..4).map(|seed| far_reads(seed, queue, checks)).sum::<u32>());
+    println!("of 160 reads, far homes get {calm}, {unchecked} and {checked}");
+    assert!(checked <= calm + 1 && unchecked >= checked + 8);
 }
