@@ -185,6 +185,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [slow-links.md](slow-links.md) | What filled slow links when a crowd joined. |
 | [upkeep.md](upkeep.md) | What an elder's upkeep is made of. |
 | [quiet-connections.md](quiet-connections.md) | A gateway stays connected to every home, and what an idle node sends. |
+| [dark-homes-and-first-measures.md](dark-homes-and-first-measures.md) | Slow first views after a pause, and how a gateway learns of dark homes. |
 | [bursts-of-lookups.md](bursts-of-lookups.md) | A new client's lookups run side by side. |
 | [put-via.md](put-via.md) | Sending each byte once. |
 | [s3.md](s3.md) | S3, and where its ETags and times are kept. |
