@@ -1,6 +1,6 @@
 # Dark homes among thousands, and first measures that stayed
 
-Two slownesses of reads had not been traced. First views after a pause were slow because a gateway kept its first, wrong measures of the homes.
+Two slownesses of reads had not been traced. First views after a pause were slow where a gateway kept its first, wrong measures of the homes. **That this is all of the gap to 0.5.0 is not shown.**
 In a blackout a gateway learnt of each dark home only by waiting on it. That is mended, but **it is not what made the p99 1.4 s, and that cause is still not shown.**
 
 ## First views after ten idle minutes
@@ -9,11 +9,11 @@ In a blackout a gateway learnt of each dark home only by waiting on it. That is 
 **Wrong guess:** that a quiet connection needs two more round trips when it wakes, for its path, its window or a new dial.
 
 We logged each of 400 thumbnails in ten views, 5 to 80 s after the gateways' start, on 60 mixed homes. None lacked a connection, and none was asked for twice.
-The slowest had mostly gone to the homes that are 200 ms away, which is the missing 140 ms. The gateway had no way to tell them from the others:
+The slowest had often gone to the homes that are 200 ms away, which would be the missing 140 ms. The gateway had no way to tell them from the others:
 its estimate of the chosen home's round trip was 174 ms at the median and up to 1,425, where seven homes in ten are 60 ms away.
 The lab starts eight gateways at once, and each then reads eight records at once, so the first measures meet full queues and busy cores.
 
-Short reads give no trials, so a home that seems far is not asked again. 0.5.0 greeted each unused home anew every 200 s, and so corrected itself. Since [quiet connections](quiet-connections.md), a home is greeted once.
+Short reads give no trials, so a home that seems far is not asked again. 0.5.0 greeted each unused home anew every 200 s, which corrects a part of that. Since [quiet connections](quiet-connections.md), a home is greeted once.
 That fits the equal times after short pauses. Here both builds took about 285 ms after 5 s. It does not explain [the slower views after 45 s](after-people-first.md#cached-files-and-first-views), which rest on one sound run of 0.5.0.
 
 | option | |
@@ -25,7 +25,14 @@ That fits the equal times after short pauses. Here both builds took about 285 ms
 QUIC's smoothed round trip forgets only an eighth with each keep-alive, so the correction takes minutes. A wrong *rate* is not corrected, as before.
 In the simulated town, greetings met queues of up to 300 ms, and ten idle minutes followed. Of 160 short reads, 11 then went to homes over 100 ms away. With the check 1 did, as many as without any queue.
 
-It has not been timed on real processes.
+On real processes, the three programs' gateways shared 60 mixed homes of the new build, on four cores of a machine whose load was over 100. These are all views of 40 thumbnails after 400 idle seconds, in ms.
+
+| 0.5.0 | before | with the check, less optimised |
+|---|---|---|
+| 230, 276, 333, 355 | 242, 302, 315, 448 | 224, 244, 270, 303 |
+
+**So the gap to 0.5.0 did not show, and four views cannot show a gain.** The wrong estimates are measured. That they made the gap is inferred from the code.
+An earlier try with 48 gateways failed in its warm-up, with one 503 at a gateway without these changes. That was not traced.
 
 ## 55% dark among thousands
 
