@@ -1,4 +1,4 @@
-"""Rules for `rescue`, the desk, and a node's own count of its traffic."""
+"""Rules for `rescue`, the desk, a purge's copy, a mirror, and a node's own count of its traffic."""
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
@@ -25,4 +25,25 @@ def volunteers(judge: 'Judge') -> None:
         judge.check('D28 a node counts all that it sends', e['sent'] <= e['used'] <= e['allowance'], e, f"it sent {e['sent']}, and counts {e['used']}")
 
 
-RULES = [rescues, volunteers]
+def takedowns(judge: 'Judge') -> None:
+    for e in judge.of['taken down']:
+        judge.check('D159 no takedown is lifted', e['status'] == 451 or e['status'] in (0, -1, 429, 503) and not e['must'], e, f"{e['what']}: {e['status']}")
+        judge.notes[f"a record that is taken down gave {e['status'] or 'no answer, or an error of `get`'}"] += 1
+    for e in judge.of['purge copy']:
+        judge.check('D160 a purge is a copy first', not e['nowhere'], e, f"{e['when']}: {e['nowhere']} chunks are neither on a node nor in the copy")
+        if e['when'] != 'killed':
+            promise, due = ('D50 a purge deletes every copy', 0) if e['when'] == 'purged' else ('D161 an undone purge is back on the nodes', e['chunks'])
+            judge.check(promise, e['on_nodes'] == due, e, f"{e['on_nodes']} of {e['chunks']} are on nodes")
+
+
+def mirrors(judge: 'Judge') -> None:
+    for e in judge.of['own mirror']:
+        due = {path: found for path, found in e['originals'].items() if not (e['is_down'] and path.startswith('box/'))}
+        is_equal = due.items() <= e['tree'].items() <= e['originals'].items()
+        judge.check('M1 a mirror has the newest version', not e['code'] and is_equal and not e['sums'], e, f"exit {e['code']}: {e['said']}")
+        if e['is_down']:
+            judge.check('M2 a mirror moves out what is withdrawn', not set(e['hidden']) & set(e['public']), e, 'it is still there')
+            judge.check('M2 a mirror deletes nothing unasked', set(e['hidden']) <= set(e['moved_out']), e, 'a withdrawn file is gone')
+
+
+RULES = [rescues, volunteers, takedowns, mirrors]

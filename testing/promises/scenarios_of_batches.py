@@ -1,0 +1,90 @@
+"""Many small writes at once, which nodes store in groups and gateways in shared versions, while power fails, nodes lie and a section splits."""
+import random
+import time
+from functools import partial
+
+from bucket import Act, Bucket
+from recorder import Network, Party, SetupFailed
+from scenarios import EVERYTHING, SMALL_SECTIONS, at_once, rage, scenario
+
+
+def put_box(net: Network, who: str, count: int, via: Party | None = None) -> None:
+    net.put(who, {f'{k % 7}/{k}': net.new_file(random.randint(60, 400)) for k in range(count)}, via=via)
+
+
+def put_objects(bucket: Bucket, gateway: Party, count: int) -> None:
+    at_once(*[partial(bucket.put_new, gateway)] * count)
+
+
+def small_writers(net: Network, bucket: Bucket) -> list[Act]:
+    """One gateway has a crowd of uploads, and the other a few, some of them to contested keys."""
+    return [(2, partial(put_box, net, 'clerk', 100)), (3, partial(put_box, net, 'scanner', 60, net.gateways[1])),
+            (1.5, partial(put_objects, bucket, bucket.gateways[0], 24)), (1, partial(bucket.put_new, bucket.gateways[1])),
+            (1, bucket.fight), (1, bucket.fight), (0.5, lambda: bucket.get(bucket.lasting[-1]['key'])), (0.5, bucket.get_in_public),
+            *[(2, partial(bucket.claim, gateway)) for gateway in bucket.gateways]]
+
+
+def small_power(net: Network) -> None:
+    """Boxes of small files and crowds of S3 objects are being saved. The power fails just after an acknowledgment, six times for all nodes."""
+    net.prepare = lambda node: net.own_disk(node, 200)
+    net.found(16, '--elders 7')
+    net.add_name('alpha')
+    net.fill(60)
+    bucket = Bucket(net, net.gateways[1:3])
+    net.load(writes=3, reads=8, folders=False)
+    with net.meanwhile(*small_writers(net, bucket)):
+        for turn, count in enumerate((16, 5, 16, 16, 9, 16, 16, 3, 16)):
+            time.sleep(net.random.uniform(6, 10))
+            nodes, acknowledged = net.random.sample(net.up(), count), net.objects if turn % 2 else net.folders
+            net.phase(f'power cut of {count}')
+            before, end = len(acknowledged), time.time() + 20
+            while len(acknowledged) == before and time.time() < end:
+                time.sleep(0.001)
+            net.cut_power(*nodes)
+            if count == len(net.nodes):
+                net.note('census', **net.census('after a power cut', deep=True))
+            net.wake(*nodes)
+    net.settle('the power cuts', at_least=15)
+    bucket.read_back()
+    net.finish()
+
+
+def small_storm(net: Network) -> None:
+    """The same writers in a storm, in which small sections split, and disks come back old or empty."""
+    net.found(24, SMALL_SECTIONS)
+    net.add_name('alpha')
+    net.fill(60)
+    bucket = Bucket(net, net.gateways[1:3])
+    net.back_up(*net.up())
+    net.load(writes=2, reads=8, folders=False)
+    net.phase('storm')
+    with net.meanwhile(*small_writers(net, bucket)):
+        rage(net, 100, EVERYTHING, (2, 5), fewest=22, most=36)
+    net.settle('the storm')
+    bucket.read_back()
+    net.finish()
+
+
+def default_split(net: Network) -> None:
+    """With the default parameters, a section of 43 elders grows until it splits, among kills, partitions and old disks, and under small writes."""
+    net.found(115, '', kib=1024)
+    net.add_name('alpha')
+    net.fill(200)
+    bucket = Bucket(net, net.gateways[1:3])
+    net.back_up(*net.up())
+    net.load(writes=2, reads=10, folders=False)
+    net.phase('growing')
+    with net.meanwhile(*[(4 * pause, act) for pause, act in small_writers(net, bucket)]):
+        for _ in range(4):
+            rage(net, 40, ['join'] * 5 + ['kill', 'pause', 'restart', 'partition', 'old disk'], (1, 4), most=165)
+            if len(net.sections) > 1:
+                break
+    net.settle('growing')
+    bucket.read_back()
+    net.finish()
+    if len(net.sections) == 1:
+        raise SetupFailed('the section did not split')
+
+
+for play in (small_power, small_storm, default_split):
+    scenario(play)
