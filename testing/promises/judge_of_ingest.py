@@ -130,4 +130,13 @@ def publishers(judge: 'Judge') -> None:
         judge.notes[f"a file was rewritten {e['how']}: {e['said'] or ('it had been read' if e['saved'] == e['listed'] else 'saved')}"] += 1
 
 
-RULES = [buckets, versions, times, publishers]
+def resumptions(judge: 'Judge') -> None:
+    for e in judge.of['resumed']:
+        judge.notes[f"the rest of a download: {e['status']}"] += 1
+        if e['status'] == 206 and not e['is_cut']:
+            judge.check('B3 D169 no download joins two versions', e['rest'] == e['due'], e, e['key'])
+        else:
+            judge.check('D34 no false denial', e['status'] in (206, 307, 412, 429, 503, 0, -1), e, f"{e['key']}: {e['status']}")
+
+
+RULES = [buckets, versions, times, publishers, resumptions]

@@ -3,7 +3,8 @@ import random
 import time
 from functools import partial
 
-from bucket import Act, Bucket
+from bucket import NAME, Act, Bucket
+from common import digest
 from recorder import Network, Party, SetupFailed
 from scenarios import EVERYTHING, SMALL_SECTIONS, at_once, rage, scenario
 
@@ -65,6 +66,57 @@ def small_storm(net: Network) -> None:
     net.finish()
 
 
+def s3_flood(net: Network) -> None:
+    """A gateway gets 300 uploads at once, and 60 more to one key, beside a second gateway's. Meanwhile elders die, and the quorum goes for 25 s."""
+    net.found(16, '--elders 7')
+    net.fill(60)
+    bucket = Bucket(net, net.gateways[1:3])
+    net.load(writes=1, reads=8, folders=False)
+    flooded, other = bucket.gateways
+    with net.meanwhile((8, partial(put_objects, bucket, flooded, 300)), (20, lambda: at_once(*[partial(bucket.put, 'hot/0', flooded)] * 60)),
+                       (1, partial(bucket.put_new, other)), (1, bucket.fight), (0.3, lambda: bucket.get('hot/0')), (5, bucket.put_by_command)):
+        for count in (2, 3, 2):
+            time.sleep(12)
+            net.phase(f'{count} elders die')
+            net.kill(*(elders := net.random.sample([n for n in net.elders() if n.state == 'up'], count)))
+            time.sleep(25 if count == 3 else 8)
+            net.wake(*elders)
+    net.settle('the flood')
+    bucket.read_back()
+    net.finish()
+
+
+def corrected(net: Network) -> None:
+    """In a storm, files are corrected through S3. Readers begin a download at one gateway, and ask another for the rest, with no validator."""
+    net.found(24, SMALL_SECTIONS)
+    net.fill(60)
+    bucket = Bucket(net, net.gateways[1:3])
+    net.back_up(*net.up())
+    net.load(writes=1, reads=5, folders=False)
+    keys = [bucket.lasting[0]['key']]
+
+    def write_and_correct() -> None:
+        keys.append(key := bucket.new_key('scans'))
+        for pause in (6, 2):
+            bucket.put(key)
+            time.sleep(random.uniform(0, pause))
+
+    def download() -> None:
+        key = random.choice(keys[-4:])
+        status, body, _, is_cut = net.fetch(random.choice(net.gateways), f'/c/{NAME}/{key}')
+        if status == 200 and not is_cut:
+            time.sleep(random.choice([0, 0, 0.2, 2]))
+            gateway = random.choice(net.gateways)
+            status, rest, _, is_cut = net.http(gateway, f'/c/{NAME}/{key}', headers={'Range': 'bytes=50-'})
+            net.note('resumed', by=gateway.name, key=key, status=status, is_cut=is_cut, rest=digest(rest), due=digest(body[50:]))
+    net.phase('storm')
+    with net.meanwhile(*[(0.1, write_and_correct)] * 4, *[(0.05, download)] * 12):
+        rage(net, 90, ['partition', 'partition', 'partial', 'gateway', 'kill', 'pause', 'restart', 'old disk'], (3, 8))
+    net.settle('the storm')
+    bucket.read_back()
+    net.finish()
+
+
 def default_split(net: Network) -> None:
     """With the default parameters, a section of 43 elders grows until it splits, among kills, partitions and old disks, and under small writes."""
     net.found(115, '', kib=1024)
@@ -86,5 +138,5 @@ def default_split(net: Network) -> None:
         raise SetupFailed('the section did not split')
 
 
-for play in (small_power, small_storm, default_split):
+for play in (small_power, small_storm, s3_flood, corrected, default_split):
     scenario(play)
