@@ -111,6 +111,7 @@ def corrected(net: Network) -> None:
             net.note('resumed', by=gateway.name, key=key, status=status, is_cut=is_cut, rest=digest(rest), due=digest(body[50:]))
     net.phase('storm')
     with net.meanwhile(*[(0.1, write_and_correct)] * 4, *[(0.05, download)] * 12):
+        rage(net, 50, ['gateway', 'loss'], (6, 12))  # Few corrections get through the storm that follows.
         rage(net, 90, ['partition', 'partition', 'partial', 'gateway', 'kill', 'pause', 'restart', 'old disk'], (3, 8))
     net.settle('the storm')
     bucket.read_back()
