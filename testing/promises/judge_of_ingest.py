@@ -139,4 +139,26 @@ def resumptions(judge: 'Judge') -> None:
             judge.check('D34 no false denial', e['status'] in (206, 307, 412, 429, 503, 0, -1), e, f"{e['key']}: {e['status']}")
 
 
-RULES = [buckets, versions, times, publishers, resumptions]
+def steps(judge: 'Judge') -> None:
+    """Calls that were made one at a time must match a dictionary. A key is written no more after an unclear answer."""
+    held: dict[str, str | None] = defaultdict(lambda: None)
+    unclear: dict[str, str | None] = {}
+    for e in judge.of['s3 step']:
+        key, op, condition = e['key'], e['op'], e['condition']
+        judge.notes[f"a lone {op}: {e['status']}"] += 1
+        new = {'delete': None, 'copy': held[e['source']]}.get(op, e['value'])
+        if e['status'] in (0, -1, 503):
+            judge.check('B14 D5 readable once the faults allow', not e['must'], e, f"{key}: {e['said']}")
+            if op != 'get':
+                unclear[key] = new
+        elif op == 'get':
+            judge.check(NEWEST, e['status'] in (200, 404) and e['value'] in (held[key], unclear.get(key, held[key])), e, f"{key}: {e['status']} {e['value']}")
+        else:
+            is_false = held[key] and 'IfNoneMatch' in condition or condition.get('IfMatch', f'"{held[key]}"') != f'"{held[key]}"'
+            due = REFUSALS if is_false else (404,) if op == 'copy' and not new else (200,)
+            judge.check(CONDITIONS, e['status'] in due, e, f"{op} {key} {condition} gave {e['status']}, and it had {held[key]}")
+            if e['status'] == 200:
+                held[key] = new
+
+
+RULES = [buckets, versions, times, publishers, resumptions, steps]

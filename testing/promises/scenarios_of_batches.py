@@ -3,10 +3,11 @@ import random
 import time
 from functools import partial
 
-from bucket import NAME, Act, Bucket
-from common import digest
+from bucket import NAME, Act, Bucket, md5
+from common import content, digest
 from recorder import Network, Party, SetupFailed
 from scenarios import EVERYTHING, SMALL_SECTIONS, at_once, rage, scenario
+from scenarios_of_ingest import restart
 
 
 def put_box(net: Network, who: str, count: int, via: Party | None = None) -> None:
@@ -15,6 +16,11 @@ def put_box(net: Network, who: str, count: int, via: Party | None = None) -> Non
 
 def put_objects(bucket: Bucket, gateway: Party, count: int) -> None:
     at_once(*[partial(bucket.put_new, gateway)] * count)
+
+
+def restart_soon(net: Network, gateway: Party) -> None:
+    time.sleep(random.uniform(0, 0.08))
+    restart(net, gateway)
 
 
 def small_writers(net: Network, bucket: Bucket) -> list[Act]:
@@ -118,6 +124,50 @@ def corrected(net: Network) -> None:
     net.finish()
 
 
+def lone_writer(net: Network) -> None:
+    """One S3 call at a time, in long runs at one gateway, which may then trust what it last saw. Writes meet kills, and are followed by power cuts."""
+    net.prepare = lambda node: net.own_disk(node, 200)
+    net.found(12, '--elders 7')
+    net.fill(60)
+    bucket, unclear = Bucket(net, net.gateways[1:3]), list[str]()
+    keys = [bucket.new_key('lone') for _ in range(4)]
+    bodies = [content(*net.new_file(size)) for size in (200, 9000, 60_000)]
+
+    def step(gateway: Party, key: str, op: str, must: bool = False) -> int:
+        body, source = random.choice(bodies) if op != 'put new' else content(*net.new_file(30_000)), random.choice(keys)
+        condition = random.choice([{}, {}, {'IfNoneMatch': '*'}, {'IfMatch': f'"{md5(random.choice(bodies))}"'}]) if op == 'put' else {}
+        where = {'Bucket': NAME, 'Key': key}
+        result, found = bucket.call(gateway, {
+            'get': lambda s3: md5(s3.get_object(**where)['Body'].read()), 'delete': lambda s3: s3.delete_object(**where),
+            'copy': lambda s3: s3.copy_object(**where, CopySource={'Bucket': NAME, 'Key': source}, MetadataDirective='REPLACE'),
+        }.get(op, lambda s3: s3.put_object(**where, Body=body, **condition)))
+        net.note('s3 step', op=op, key=key, source=source, value=found if op == 'get' else md5(body), condition=condition, must=must, **result)
+        net.note('s3 unknown', key=key)  # To the rules for keys whose values never repeat.
+        if op != 'get' and result['status'] not in (200, 404, 412):
+            keys[keys.index(key)] = bucket.new_key('lone')
+            unclear.append(key)
+        return int(result['status'])
+
+    for turn in range(60):
+        gateway, other = random.sample(bucket.gateways, 2)
+        for _ in range(random.randint(2, 4)):
+            step(gateway, random.choice(keys), 'put new')
+        step(other, key := random.choice(keys), random.choice(['put', 'put', 'delete']))
+        step(gateway, key if key in keys else keys[0], random.choice(['put', 'put', 'put', 'delete', 'copy']))
+        step(random.choice(bucket.gateways), key, 'get')
+        if turn % 5 == 2:
+            at_once(partial(step, gateway, random.choice(keys), 'put new'), partial(restart_soon, net, gateway))
+        if turn % 12 == 9 and step(gateway, key := random.choice(keys), 'put new') == 200:
+            net.cut_power(*net.nodes)
+            net.wake(*net.nodes)
+            restart(net, gateway, loses_disk=True)
+            step(other, key, 'get')
+    net.settle('the power cuts', at_least=15)
+    for key in keys + unclear:
+        step(bucket.gateways[0], key, 'get', must=True)
+    net.finish()
+
+
 def default_split(net: Network) -> None:
     """With the default parameters, a section of 43 elders grows until it splits, among kills, partitions and old disks, and under small writes."""
     net.found(115, '', kib=1024)
@@ -139,5 +189,5 @@ def default_split(net: Network) -> None:
         raise SetupFailed('the section did not split')
 
 
-for play in (small_power, small_storm, s3_flood, corrected, default_split):
+for play in (small_power, small_storm, s3_flood, corrected, lone_writer, default_split):
     scenario(play)
