@@ -26,6 +26,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [checks/0.6.0-deny.md](checks/0.6.0-deny.md) | An independent test of the deny list, the gateway's deadlines and its open files. |
 | [checks/0.6.0-http.md](checks/0.6.0-http.md) | An independent test of ranges at two gateways, conditions, read-only keys and the refusal of rclone. |
 | [checks/0.6.0-mirror.md](checks/0.6.0-mirror.md) | An independent test of mirrors, through outages, purges and their owners' edits. |
+| [checks/0.6.0-promises.md](checks/0.6.0-promises.md) | The first outside check of 0.6.0's promises, with every run. |
 | [checks/0.6.0-pages.md](checks/0.6.0-pages.md) | An independent test of forms, searches and record pages, on the layouts of real exports. |
 | [checks/0.6.0-protocol.md](checks/0.6.0-protocol.md) | An independent test of the upgrade to protocol 6, of knocks, and of the scenarios that it changed. |
 | [checks/0.6.0-rest.md](checks/0.6.0-rest.md) | An independent test of S3's notes, kept headers and the mirror's index. |
