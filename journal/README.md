@@ -29,6 +29,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [checks/0.6.0-t-prepare.md](checks/0.6.0-t-prepare.md) | An independent test of volumes, from `prepare` through redactions to a hit. |
 | [checks/0.6.0-t-sheets.md](checks/0.6.0-t-sheets.md) | An independent test of takedowns by sheet, of `word*`, and of odd tables. |
 | [checks/0.6.0-t-store.md](checks/0.6.0-t-store.md) | An independent test of bundles, shared syncs and the rules for very many chunks. |
+| [checks/0.6.0-promises.md](checks/0.6.0-promises.md) | The first outside check of 0.6.0's promises, with every run. |
 | [checks/0.6.0-pages.md](checks/0.6.0-pages.md) | An independent test of forms, searches and record pages, on the layouts of real exports. |
 | [checks/0.6.0-protocol.md](checks/0.6.0-protocol.md) | An independent test of the upgrade to protocol 6, of knocks, and of the scenarios that it changed. |
 | [checks/0.6.0-rest.md](checks/0.6.0-rest.md) | An independent test of S3's notes, kept headers and the mirror's index. |
