@@ -12,6 +12,7 @@ use tantivy::tokenizer::{
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
 
+pub(super) use super::text::start;
 use crate::natural::fold;
 use crate::problem::Problem;
 
@@ -65,11 +66,6 @@ impl Phrases {
         let starts = self.0.iter().flatten().filter_map(|it| start(it).map(str::to_owned));
         TextAnalyzer::from(Starred(analyzer(), starts.collect()))
     }
-}
-
-/// The letters before the star, if a query's `word` has one.
-pub(super) fn start(word: &str) -> Option<&str> {
-    word.strip_suffix('*')
 }
 
 /// A star between letters, as in `Lehrer*innen`, only parts them. A sign is a whole word, and needs none.

@@ -252,6 +252,11 @@ fn unescape(json: &str) -> String {
     text
 }
 
+/// The letters before the star, if a query's `word` has one.
+pub(super) fn start(word: &str) -> Option<&str> {
+    word.strip_suffix('*')
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -2,8 +2,7 @@
 //!
 //! Every encoding that is guessed at has ASCII's letters. So only the words with other bytes are in doubt.
 
-use super::{Format, Words};
-use crate::search::words::start;
+use super::{Format, Words, start};
 
 /// Stands for a byte in doubt. It is a letter, so that a broken word is joined beside it.
 const DOUBT: char = 'ʘ';
