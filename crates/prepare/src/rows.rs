@@ -172,7 +172,7 @@ impl Rows {
         if let Some(path) =
             self.paths().into_iter().find(|it| !spelt.contains_key(&*spelling::canonical(it)))
         {
-            return Err(BadTable::Missing(path.into()));
+            return Err(BadTable::NoSuchFile(path.into()));
         }
         for row in &mut self.rows {
             rename(&mut row.sheet, |path| match files.get(path) {

@@ -90,6 +90,8 @@ pub enum BadTable {
     Row { line: usize, why: String },
     #[error("none of its scans is there, such as {0:?}")]
     Missing(String),
+    #[error("it names {0:?}, and there is no such file")]
+    NoSuchFile(String),
     #[error("it has been taken down")]
     TakenDown,
 }
