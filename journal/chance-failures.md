@@ -89,3 +89,10 @@ It failed none of 160 runs with 32 at once on four cores, and 20 of 256 with 128
 `a_copy_of_the_stock_has_no_volunteers_key_and_a_displaced_volunteer_gets_a_new_invite` waited for its node's status to say "Adult". In two runs of three that node's address ranks for a seat, which it takes 220 ms after its promotion. The test then passed only if it had looked in time. It now takes "Elder" too, as the other tests do.
 
 That run also showed a false alarm. Its words now claim only what is known, as no knock can show that a stranger would get through. A node that has dialled all five other members first is never dialled by them. After 30 s `node status` then says "Nobody has been able to dial the node", although its own knock gets through. `2063e5a8` did so in three runs of three, and this code in two of three, once only for a while.
+
+## One read in a flood
+
+**Not traced.** In one run of all stages, `a_flood_removes_no_node_stops_no_read_and_takes_bounded_memory` failed, as one of 38 new readers could not reach the flooded node. The nodes logged nothing.
+The same build then passed 16 runs of the test, and ten of `lab flood`, whose slowest read took 0.34 s. A dial waits for 4 s, and the failed run had only three reads fewer than usual, so its dial may have been refused and not timed out.
+
+That build let [noq take 128 packets in a turn](small-gains.md), which changes how a flooded node shares its time. We took that out as a precaution, with no evidence that it was the cause. The test is unchanged.

@@ -1,7 +1,7 @@
 # Small gains for a gateway's processor, and a crawl's start
 
 A gateway's uncached reads cost twice what we aim at, and a crawl slowed people's reads to over twice their calm p99. No layer is large, so we tried small changes one by one. **Both aims are still missed.**
-Only the first two changes are merged: [the last trial](#under-faults-on-the-same-nodes) says why. Before it, "kept" and "new" mean all four and the changed gate.
+Only the first change is merged: [the last trial](#under-faults-on-the-same-nodes) and [a failed flood](chance-failures.md#one-read-in-a-flood) say why. Before it, "kept" and "new" mean all four and the changed gate.
 [patches/small-gains-switches.patch](patches/small-gains-switches.patch) has every variant behind a switch. It needs noq 1.6.0 in `vendor/noq`, and the commit before that was added.
 
 ## Each change by itself
@@ -94,13 +94,13 @@ The row was `faults,rate=48,seconds=20,warm=5,cores=16`, with 974 reads and no m
 |---|---|---|---|---|---|
 | none | 14.9, 14.2, 14.6, 12.7 | 14.1 | 501, 477, 502, 396 | 157, 325, 453 | |
 | none, and the nodes do not pause for batches | 14.3, 14.2, 13.9, 11.5 | 13.5 | 472, 371, 523, 391 | 156, 318, 440 | |
-| a connection keeps its turn, and 128 packets | 13.6, 12.8, 12.7, 10.2 | 12.3 | 508, 514, 422, 387 | 158, 324, 465 | **merged** |
+| a connection keeps its turn, and 128 packets | 13.6, 12.8, 12.7, 10.2 | 12.3 | 508, 514, 422, 387 | 158, 324, 465 | merged, and then taken out |
 | those, with stripes verified where they arrive and fewer wake-ups | 13.2, 12.6, 12.7, 10.5 | 12.3 | 543, 503, 413, 414 | 157, 323, 454 | no further gain |
-| that, without the 128 packets | 14.1, 13.5, 13.4, 11.6 | 13.2 | 499, 450, 657, 402 | 157, 333, 558 | |
+| that, without the 128 packets | 14.1, 13.5, 13.4, 11.6 | 13.2 | 499, 450, 657, 402 | 157, 333, 558 | **merged** |
 | all, and the changed gate | 12.9, 12.5, 12.4, 10.5 | 12.1 | 501, 508, 403, 421 | 159, 330, 464 | fails a test |
 
 - The first two lines are the same gateway, so they show the noise. No change moves the p99 by more than that, but for one run of 657.
-- The first two changes save 11%, and were cheaper than both of those lines in each round. The 128 packets alone are 7%, also in each round. For that we keep a copy of noq: three lines differ, and it is updated together with noq-proto, which we copy anyway.
+- The first two changes save 11%, and were cheaper than both of those lines in each round. The 128 packets alone are 7%, also in each round. That needs a copy of noq in which three lines differ. It is [a patch](patches/longer-turns-in-noq.patch) until [a failed flood](chance-failures.md#one-read-in-a-flood) is traced.
 - [The third change](patches/verify-stripes-where-they-arrive.patch) adds nothing to those, and makes the client's clock harder to follow.
 - [The gate](patches/narrow-window-as-a-crawl-begins.patch) costs these reads nothing. But `a_lasting_overload_is_noticed_although_the_processors_speed_swings`, which was written meanwhile, fails with it. So its gain at a crawl's start is left for later.
 
