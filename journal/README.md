@@ -172,6 +172,7 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [one-verdict.md](one-verdict.md) | One verdict on each neighbour, the order at a source, why newcomers jammed, and outages. |
 | [giving-up-a-copy.md](giving-up-a-copy.md) | One rule for deleting and leaving. |
 | [many-chunks.md](many-chunks.md) | A node's memory and start with 300,000 and 2 million chunks. |
+| [writes-beside-0.5.0.md](writes-beside-0.5.0.md) | Large and small writes, S3 and full nodes, in turn with 0.5.0 and Garage. |
 | [full-nodes.md](full-nodes.md) | Writes to nodes with a million chunks, and what a MiB's packets cost the nodes. |
 | [abroad.md](abroad.md) | Who is abroad, what a blackout showed, and how 250 TB is measured. |
 | [seats.md](seats.md) | Up to 43 elders, set by the root's notice. |

@@ -96,10 +96,11 @@ The row was `faults,rate=48,seconds=20,warm=5,cores=16`, with 974 reads and no m
 | none, and the nodes do not pause for batches | 14.3, 14.2, 13.9, 11.5 | 13.5 | 472, 371, 523, 391 | 156, 318, 440 | |
 | a connection keeps its turn, and 128 packets | 13.6, 12.8, 12.7, 10.2 | 12.3 | 508, 514, 422, 387 | 158, 324, 465 | merged, and then taken out |
 | those, with stripes verified where they arrive and fewer wake-ups | 13.2, 12.6, 12.7, 10.5 | 12.3 | 543, 503, 413, 414 | 157, 323, 454 | no further gain |
-| that, without the 128 packets | 14.1, 13.5, 13.4, 11.6 | 13.2 | 499, 450, 657, 402 | 157, 333, 558 | **merged** |
+| that, without the 128 packets | 14.1, 13.5, 13.4, 11.6 | 13.2 | 499, 450, 657, 402 | 157, 333, 558 | |
 | all, and the changed gate | 12.9, 12.5, 12.4, 10.5 | 12.1 | 501, 508, 403, 421 | 159, 330, 464 | fails a test |
 
 - The first two lines are the same gateway, so they show the noise. No change moves the p99 by more than that, but for one run of 657.
+- The first change alone, which is what is merged, was not among these gateways. In the first trial it saved nothing.
 - The first two changes save 11%, and were cheaper than both of those lines in each round. The 128 packets alone are 7%, also in each round. That needs a copy of noq in which three lines differ. It is [a patch](patches/longer-turns-in-noq.patch) until [a failed flood](chance-failures.md#one-read-in-a-flood) is traced.
 - [The third change](patches/verify-stripes-where-they-arrive.patch) adds nothing to those, and makes the client's clock harder to follow.
 - [The gate](patches/narrow-window-as-a-crawl-begins.patch) costs these reads nothing. But `a_lasting_overload_is_noticed_although_the_processors_speed_swings`, which was written meanwhile, fails with it. So its gain at a crawl's start is left for later.
