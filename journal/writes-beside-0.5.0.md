@@ -72,3 +72,18 @@ The crowd's gain has a price: single writers at other gateways saved a fifth as 
 
 With five nodes that sync each write to disk, one writer saved 14.1, 15.4 and 19.4 objects a second at Garage, 3.9 and 4.2 at 0.5.0, and 30.7 at the new build.
 Garage was conda-forge's build, whose newest was 2.2.0. It kept three copies and we five. It was not run with many writers.
+
+## The main job afterwards
+
+    lab reads --mixed --nodes 200 --records 500 --small 4 --rest 5 faults,rate=48,seconds=45,warm=6
+
+0.5.0 and `fa58a190` took turns on 32 idle cores, each on a new network. Each run had 2,134 reads. None failed, and no run was void.
+
+| in their order | 0.5.0 | new | 0.5.0 | new | 0.5.0 | new |
+|---|---|---|---|---|---|---|
+| p50, ms | 143 | 152 | 154 | 146 | 161 | 163 |
+| p99 | 299 | 318 | 389 | 302 | 495 | 354 |
+| the gateway's processor s a GiB | 13.4 | 12.6 | 13.6 | 13.2 | 12.5 | 12.5 |
+| seconds that the cores waited for the host | 47 | 1 | 1 | 26 | 52 | 5 |
+
+So under faults the two builds' ranges overlap, and these runs show neither a loss nor a gain. 0.5.0's own p99 spans 277 to 495 ms across this day's runs. The higher p99 in the calm is still not traced.
