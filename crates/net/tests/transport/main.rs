@@ -18,4 +18,5 @@ mod long_tokens;
 mod party;
 mod quiet;
 mod relays;
+mod retries;
 mod versions;
