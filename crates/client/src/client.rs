@@ -17,7 +17,7 @@ use sectionstore_protocol::chunk::{BadChunk, Chunk};
 use sectionstore_protocol::client::{
     Client as Machine, OpId, OpOutcome, ReadError, WriteError, WriteOptions, WriteProof,
 };
-use sectionstore_protocol::contact::Book;
+use sectionstore_protocol::contact::{Book, NodeInfo};
 use sectionstore_protocol::history::{Section, Tip};
 use sectionstore_protocol::lookup::{Directions, LookupError};
 use sectionstore_protocol::map::{Correction, Fork, Map};
@@ -625,6 +625,8 @@ impl Client {
         let seek =
             move |driver: &mut Driver| driver.endpoints.towards(&first).seek_checkpoint(peers);
         let answer = self.look(seek).await?.await;
+        let ticket_peers =
+            self.first_peers.as_deref().filter(|_| matches!(answer, Answered::Peers(_)));
         let (directions, peers, enough) = match answer {
             // It names members, some of whom may be dead. The founder's key is at most one of them.
             Answered::Contact(answer) => (answer.clone(), answer.peers, 2),
@@ -640,25 +642,53 @@ impl Client {
             .filter_map(std::future::ready)
             .take(enough)
             .take_until(tokio::time::sleep(BEGINNING_TIMEOUT));
-        let proofs = proofs.collect().await;
-        self.look(|driver| driver.begin_with(proofs)).await
+        let (prefixes, proofs): (Vec<_>, _) = proofs.unzip().await;
+        self.look(|driver| driver.begin_with(proofs)).await?;
+        if let (Some([only]), [prefix]) = (ticket_peers, &prefixes[..]) {
+            let deputies = self.members_beside(only, *prefix).await.unwrap_or_default();
+            self.look(|driver| driver.machine.set_deputies(deputies)).await?;
+        }
+        Ok(())
     }
 
-    /// The first page of the proof that leads from the genesis to the section of `peer`.
-    async fn beginning(&self, peer: Peer) -> Option<Correction> {
+    /// The section that `peer` says it is in, and the first page of the proof that leads there from the genesis.
+    async fn beginning(&self, peer: Peer) -> Option<(Prefix, Correction)> {
         let mut address = Prefix::ROOT.first();
         // Its first answer says which section that is.
         for _ in 0..2 {
-            let call = Call { known: Tip::default(), request: Request::Map { address, since: 0 } };
-            match self.call_peer(peer.clone(), call, BEGINNING_TIMEOUT).await.ok()? {
-                Reply {
-                    response: Response::Map(proof) | Response::Forked { correction: proof, .. },
-                    ..
-                } => return Some(proof),
-                Reply { tip, .. } => address = tip.prefix.first(),
+            let Reply { tip, response } = self.ask_from_genesis(&peer, address).await?;
+            match response {
+                Response::Map(proof) | Response::Forked { correction: proof, .. } => {
+                    return Some((tip.prefix, proof));
+                }
+                _ => address = tip.prefix.first(),
             }
         }
         None
+    }
+
+    /// A few members of the section of `peer`, by its word, unless that is the only one. They differ from
+    /// one call to the next, whereas it would name the same few nodes of other sections to everyone.
+    async fn members_beside(&self, peer: &Peer, prefix: Prefix) -> Option<Vec<NodeInfo>> {
+        // For an address just outside its section, a node names mostly its own members.
+        let outside = prefix.sibling()?;
+        let mut address = Address(entropy().ok()?);
+        for bit in 0..outside.depth() {
+            if address.bit(bit) != outside.first().bit(bit) {
+                address = address.flip(bit);
+            }
+        }
+        let Response::Nodes(mut nodes) = self.ask_from_genesis(peer, address).await?.response
+        else {
+            return None;
+        };
+        nodes.retain(|node| prefix.covers(&node.address));
+        Some(nodes)
+    }
+
+    async fn ask_from_genesis(&self, peer: &Peer, address: Address) -> Option<Reply> {
+        let call = Call { known: Tip::default(), request: Request::Map { address, since: 0 } };
+        self.call_peer(peer.clone(), call, BEGINNING_TIMEOUT).await.ok()
     }
 
     /// Starts work on the driver, and cancels it if this future is dropped.

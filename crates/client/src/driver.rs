@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use sectionstore_net::{Incoming, Reports};
 use sectionstore_protocol::client::{Client as Machine, OpId, OpOutcome, Saved};
 use sectionstore_protocol::io::{CallId, CallResult, NetOp, Progress};
@@ -16,7 +17,7 @@ use sectionstore_protocol::notice::Takedowns;
 use sectionstore_protocol::wire::{Call, Refusal, Reply, Response, verify_ahead};
 use sectionstore_protocol::{Notices, Peer, Time};
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, unconstrained};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::client::entropy;
@@ -155,6 +156,7 @@ impl Driver {
                     self.take_reports();
                 }
                 () = &mut timer => {
+                    self.take_results();
                     self.machine.handle_timeout(self.now());
                     if next_save <= Instant::now() {
                         next_save = Instant::now() + SAVE_EVERY;
@@ -256,6 +258,19 @@ impl Driver {
         for _ in 0..self.reports.1.len() {
             if let Ok((id, progress)) = self.reports.1.try_recv() {
                 self.machine.handle_progress(now, id, progress);
+            }
+        }
+    }
+
+    /// Takes all that wait, or calls that have been answered would pass for late, and be hedged faster than the
+    /// answers are taken. No call leaves meanwhile, so this ends.
+    fn take_results(&mut self) {
+        while let Some(incoming) = unconstrained(self.endpoints.next()).now_or_never() {
+            let is_result = matches!(incoming, Incoming::Result(..));
+            self.receive(incoming);
+            // Nodes can send the others without end.
+            if !is_result {
+                break;
             }
         }
     }
@@ -370,9 +385,35 @@ pub(crate) fn answer<T>(done: oneshot::Sender<T>, result: T) {
 mod tests {
     use sectionstore_protocol::notice::List;
     use sectionstore_protocol::testing::Cast;
-    use sectionstore_protocol::{Notices, Params};
+    use sectionstore_protocol::wire::Request;
+    use sectionstore_protocol::{Address, Notices, Params, Peer, Ticket};
 
+    use super::{Call, Duration, oneshot};
     use crate::Client;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_whose_result_waits_behind_a_thousand_others_is_not_taken_for_late() {
+        let cast = Cast::new(Params::default());
+        // Calls to it fail at once, as there is nowhere to dial.
+        let peer = Peer { key: cast.root().public(), reach: Default::default() };
+        let ticket = Ticket { peers: vec![peer.clone()], ..cast.ticket() };
+        let client = Client::connect(&ticket, None).await.unwrap();
+        let (done, located) = oneshot::channel();
+        let begin = client.look(move |driver| {
+            let results = Vec::from_iter((0..1000).map(|_| {
+                let (done, result) = oneshot::channel();
+                let call = Call { known: Default::default(), request: Request::Ping };
+                driver.call(peer.clone(), call, Duration::from_secs(1), done);
+                result
+            }));
+            driver.start(|machine, now| machine.locate(now, Address([0; 32])), done);
+            results
+        });
+        begin.await.unwrap().remove(0).await.unwrap().unwrap_err();
+        tokio::time::advance(Duration::from_millis(400)).await;
+        located.await.unwrap();
+        assert_eq!(client.stats().await.unwrap().messages, 1, "its node was pinged");
+    }
 
     /// Whether the next client of a saved map has `notices`, if the last has `announced` them in vain.
     async fn is_saved(cast: &Cast, notices: &Notices, announced: bool) -> bool {

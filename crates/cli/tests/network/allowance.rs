@@ -18,7 +18,7 @@ use sectionstore_protocol::wire::custody::{self, Need};
 use sectionstore_protocol::wire::{Call, Refusal, Request, Response};
 use sectionstore_protocol::{Address, Hash, Peer, Reach, Ticket};
 
-use crate::start;
+use crate::{start, start_split};
 
 const MIB: u64 = 1 << 20;
 
@@ -231,6 +231,42 @@ fn a_new_client_that_its_tickets_node_shuts_out_is_told_so() {
     for cause in causes {
         assert!(cause.to_string().contains("until the full hour"), "it is told: {cause}");
     }
+    // The network is alive, so this is no reason to re-found it.
+    let line = format!("steward refound --all --gather consents --ticket {ticket}");
+    crate::shell::Shell::new().refuses(&line, "until the full hour");
+}
+
+/// What each of so many new clients draws from `node`, if it looks up sixteen addresses. Nodes of other sections are
+/// strangers too, so their calls meanwhile are in the figure.
+fn drawn_by_a_new_client(node: &Node, ticket: &Ticket, clients: u64) -> Result<u64> {
+    let strangers = || {
+        std::thread::sleep(Duration::from_secs(3));
+        Status::read(&node.dir).map(|it| it.traffic.month.used - it.traffic.month.upkeep)
+    };
+    let before = strangers()?;
+    tokio::runtime::Runtime::new()?.block_on(async {
+        for number in 0..clients {
+            let client = Client::connect(ticket, None).await?;
+            let addresses = (0..16).map(|it| Address::of_chunk(&(number * 16 + it).to_be_bytes()));
+            futures_util::future::try_join_all(addresses.map(|it| client.locate(it))).await?;
+            client.close().await;
+        }
+        anyhow::Ok(())
+    })?;
+    Ok((strangers()? - before) / clients)
+}
+
+#[test]
+fn a_new_client_draws_little_more_than_a_handshake_from_its_tickets_only_node() -> Result<()> {
+    let network = start_split("");
+    network.come_to_rest()?;
+    let node = network.nodes()?.remove(0);
+    let mut ticket: Ticket = network.dev()?.ticket.parse()?;
+    ticket.peers = vec![Stranger::new(&network, &node, 2)?.node];
+    let drawn = drawn_by_a_new_client(&node, &ticket, 60)?;
+    println!("{drawn} bytes each");
+    ensure!(drawn < 14_000, "each has drawn {drawn} bytes");
+    Ok(())
 }
 
 /// Gives each node a limit that leaves its readers about so many bytes an `hour`, whatever the date.

@@ -338,7 +338,10 @@ impl State {
 
     /// Whose turn it is, if there is room.
     fn next_lane(&self) -> Option<Lane> {
-        let waits = |lane: &Lane| self.queue.first(*lane).is_some();
+        let is_barred = |lane| {
+            lane == Lane::Heavy && self.holds_heavy_reads_back() && self.window.has_heavy_backlog()
+        };
+        let waits = |lane: &Lane| self.queue.first(*lane).is_some() && !is_barred(*lane);
         let mut waiting = [Lane::Light, Lane::Heavy].into_iter().filter(waits);
         waiting.clone().find(|lane| self.window.is_owed(*lane)).or_else(|| {
             let lane = waiting.next()?;

@@ -257,6 +257,91 @@ async fn a_crawl_that_fills_the_links_of_few_nodes_fails_no_person() {
     }
 }
 
+/// One chunk in three lies behind links that send one in so many `millis`. A crawler that asks again as each answer
+/// comes soon has all its connections waiting there. Gives how many reads it got in two minutes, and people's times,
+/// which are endless if they were refused.
+async fn crawl_beside_full_links(millis: u64) -> (u32, Vec<Duration>) {
+    let (gateway, began) = (Gateway::among_few(100), Instant::now());
+    let (links, reads) = (tokio::sync::Mutex::new(()), Cell::new(0));
+    let open = async |address| {
+        let is_slow = reads.replace(reads.get() + 1) % 3 == 0;
+        let read = async {
+            let _busy = if is_slow { Some(links.lock().await) } else { None };
+            after(if is_slow { millis } else { 200 }, Ok(())).await
+        };
+        timed(visit(address), gateway.read(MIB / 4, read)).await
+    };
+    let crawl = join_all((0..160).map(async |number| {
+        let mut served = 0;
+        while began.elapsed() < 120 * SECOND {
+            match open(CRAWLER + number % 4).await {
+                Ok(_) => served += 1,
+                Err(refusal) => sleep(refusal.wait).await,
+            }
+        }
+        served
+    }));
+    let people = join_all(steady(2, 120).zip(0..).map(async |(after, number)| {
+        sleep(after).await;
+        open(number).await.unwrap_or(Duration::MAX)
+    }));
+    let (served, people) = tokio::join!(crawl, people);
+    (served.iter().sum(), people)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crawl_that_fills_only_the_links_of_one_neighbourhood_leaves_people_a_short_queue_there()
+{
+    let (served, people) = crawl_beside_full_links(200).await;
+    // A read may take 20 s. The crawl's first requests are under way before anything is late.
+    assert!(people.iter().all(|time| *time < 20 * SECOND), "{people:?}");
+    assert!(people[2 * 30..].iter().all(|time| *time < 10 * SECOND), "{people:?}");
+    // The links carry 15 reads a second.
+    assert!(served > 12 * 120, "the crawl got only {served}");
+}
+
+/// Open: journal/bugs/a-crawl-fills-a-few-uplinks.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a person's read fails")]
+async fn a_crawl_that_begins_at_very_slow_links_fails_no_persons_read() {
+    let (_, people) = crawl_beside_full_links(500).await;
+    assert!(people.iter().all(|time| *time < 20 * SECOND), "a person's read fails");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_few_late_arrivals_do_not_let_chunks_that_never_come_stop_another_readers_mirror() {
+    let (gateway, began) = (Gateway::among_few(100), Instant::now());
+    let (reads, last, longest_gap) = (Cell::new(0), Cell::new(began), Cell::new(Duration::ZERO));
+    let open = async |address| {
+        let millis = if reads.replace(reads.get() + 1) % 50 == 0 { 3000 } else { 200 };
+        timed(visit(address), gateway.read(MIB, after(millis, Ok(())))).await
+    };
+    let mirror = join_all((0..16).map(async |_| {
+        while began.elapsed() < 120 * SECOND {
+            match open(SCHOOL).await {
+                Ok(_) => longest_gap.update(|it| it.max(last.replace(Instant::now()).elapsed())),
+                Err(refusal) => sleep(refusal.wait).await,
+            }
+        }
+    }));
+    let in_vain = join_all((0..16).map(async |_| {
+        sleep(10 * SECOND).await;
+        while began.elapsed() < 120 * SECOND {
+            let read = gateway.read(MIB, after(20_000, Err(())));
+            if let Err(refusal) = timed(visit(CRAWLER), read).await {
+                sleep(refusal.wait.max(SECOND)).await;
+            }
+        }
+    }));
+    let people = join_all(steady(2, 120).zip(0..).map(async |(after, number)| {
+        sleep(after).await;
+        open(number).await
+    }));
+    let (.., people) = tokio::join!(mirror, in_vain, people);
+    assert_eq!(refused(&people), 0);
+    assert!(longest_gap.get() < 5 * SECOND, "the mirror stood still for {:?}", longest_gap.get());
+}
+
 #[tokio::test(start_paused = true)]
 async fn people_who_ask_for_twice_the_capacity_get_nine_tenths_of_it_within_a_second() {
     let gateway = Gateway::new();

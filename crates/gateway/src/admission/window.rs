@@ -46,6 +46,8 @@ const BYTES_PER_NODE: usize = 4 << 20;
 /// With less than this under way, the network is quiet: a home link sends it in a fifth of a second. Beside people,
 /// heavy readers get no more, as a person's read would wait behind theirs at each node.
 pub(crate) const QUIET_BYTES_PER_NODE: usize = BYTES_PER_NODE / 8;
+/// Beside people, heavy readers' late bytes count so many times, as they lie at the few slowest nodes.
+const LATE_WEIGHT: usize = 4;
 /// With this much late, the network has stalled. It is what would begin in two turns.
 const MOST_LATE_BYTES_PER_NODE: usize = 2 * BYTES_PER_NODE;
 /// A read from a stalled network ends after this long.
@@ -70,6 +72,12 @@ struct Arrival {
     at: Instant,
     bytes: usize,
     took: Duration,
+}
+
+impl Arrival {
+    fn was_lately_late(&self) -> bool {
+        self.took > LATE && self.at.elapsed() < REMEMBERED.1
+    }
 }
 
 pub(super) struct Window {
@@ -198,6 +206,24 @@ impl Window {
         taken < bytes && own < self.most(lane, is_beside_people)
     }
 
+    /// Whether heavy readers have as much under way as they may beside people, with what is late. If only some nodes'
+    /// links are full, most chunks arrive in time, and a crawl's late reads would pile up at those nodes without bound.
+    pub fn has_heavy_backlog(&self) -> bool {
+        let heavy = Lane::Heavy as usize;
+        let late = self.late[heavy].min(self.late_by_arrivals());
+        self.prompt[heavy] + LATE_WEIGHT * late >= self.quiet_bytes()
+    }
+
+    /// How much is late and will yet arrive, by Little's law. Reads of chunks that never come are not in this.
+    fn late_by_arrivals(&self) -> usize {
+        let recent = self.arrivals.iter().take_while(|it| it.at.elapsed() < REMEMBERED.1);
+        let Some(oldest) = recent.clone().last() else { return 0 };
+        // Over a short time, one late arrival would stand for several.
+        let time = oldest.at.elapsed().max(LONGEST_QUEUE);
+        let late = recent.filter(|it| it.was_lately_late());
+        late.map(|it| it.bytes as f64 * it.took.div_duration_f64(time)).sum::<f64>() as usize
+    }
+
     /// How long a read in `lane` would wait behind so many queued bytes, by Little's law.
     pub fn wait(&self, lane: Lane, queued_bytes: usize, is_beside_people: bool) -> Duration {
         let Room { bytes, owed, own, .. } = self.room(lane);
@@ -256,9 +282,7 @@ impl Window {
     /// The bytes that arrive each second, if they arrive late.
     fn slow_rate(&self) -> Option<f64> {
         let latest = self.arrivals.iter().take(WITNESSES);
-        if latest.filter(|it| it.took > LATE && it.at.elapsed() < REMEMBERED.1).count()
-            <= WITNESSES / 2
-        {
+        if latest.filter(|it| it.was_lately_late()).count() <= WITNESSES / 2 {
             return None;
         }
         let now = Instant::now();

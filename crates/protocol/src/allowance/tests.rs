@@ -362,12 +362,15 @@ fn the_accounts_are_bounded() {
 /// Whether a node with 300 GB shuts any of so many `addresses` out, if each starts so many `clients` in an hour of which
 /// eight gateways have had their shares. The gateways have the first addresses.
 fn shuts_new_clients_out(addresses: std::ops::Range<u32>, clients: u32) -> bool {
-    const DRAWN: u64 = 40_000;
+    shuts_out_clients_that_draw(40_000, addresses, clients)
+}
+
+fn shuts_out_clients_that_draw(bytes: u64, addresses: std::ops::Range<u32>, clients: u32) -> bool {
     let mut allowance = Allowance::new(Some(300 * GB), 0, HOURS);
     read_all(&mut allowance);
     for from in (0..clients).flat_map(|_| addresses.clone().map(source)) {
-        allowance.answer(from, DRAWN);
-        allowance.count(Some(from), DRAWN);
+        allowance.answer(from, bytes);
+        allowance.count(Some(from), bytes);
     }
     addresses.map(source).any(|from| allowance.shuts_out(from))
 }
@@ -383,4 +386,40 @@ fn new_clients_every_ten_seconds_or_at_hundreds_of_addresses_are_not_shut_out() 
 #[should_panic(expected = "they are shut out")]
 fn new_clients_at_the_addresses_of_six_busy_gateways_are_not_shut_out() {
     assert!(!shuts_new_clients_out(0..6, 360), "they are shut out");
+}
+
+/// The first of 120 turns, ten seconds apart, in which a node with 300 GB shuts any of thirty addresses out. In each turn
+/// it has so much `upkeep`, their gateways ask for so many `chunks` in all, and each starts a client that draws so much.
+fn first_turn_shut_out(upkeep: u64, chunks: usize, drawn: u64) -> Option<u32> {
+    let mut allowance = Allowance::new(Some(300 * GB), 0, HOURS);
+    let mut gateways = (0..30).map(source).cycle();
+    (0..120).find(|_| {
+        allowance.count(None, upkeep);
+        for from in gateways.by_ref().take(chunks) {
+            let is_given = allowance.give(from, CHUNK);
+            allowance.count(Some(from), if is_given { CHUNK + CHUNK / 16 } else { 0 });
+        }
+        for from in (0..30).map(source) {
+            allowance.answer(from, drawn);
+            allowance.count(Some(from), drawn);
+        }
+        (0..30).any(|from| allowance.shuts_out(source(from)))
+    })
+}
+
+/// A new client draws about 9,400 bytes from its ticket's only node. One chunk a turn is an average home's load.
+#[test]
+fn twenty_minutes_of_new_clients_at_thirty_busy_gateways_get_in_if_each_draws_12_kb_and_not_40() {
+    for upkeep in [0, 400_000] {
+        for chunks in [1, 4, 16, 1000] {
+            assert_eq!(first_turn_shut_out(upkeep, chunks, 12_000), None, "{upkeep}, {chunks}");
+        }
+        assert!(first_turn_shut_out(upkeep, 4, 40_000).is_some());
+    }
+}
+
+/// This hour is that of the six gateways above.
+#[test]
+fn an_hour_of_new_clients_at_six_busy_gateways_gets_in_if_each_draws_9_400_bytes() {
+    assert!(!shuts_out_clients_that_draw(9_400, 0..6, 360));
 }

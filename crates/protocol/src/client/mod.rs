@@ -48,7 +48,7 @@ use write::Write;
 pub use write::WriteOptions;
 
 use crate::chunk::Chunk;
-use crate::contact::Book;
+use crate::contact::{Book, NodeInfo};
 use crate::crypto::Nonces;
 use crate::io::{CallId, CallResult, NetOp, Progress, earliest};
 use crate::lookup::{Directions, Resolver};
@@ -404,6 +404,11 @@ impl Client {
     /// See [`Map::begin_with`].
     pub fn begin_with(&mut self, proofs: Vec<Correction>) {
         self.shared.resolver.map_mut().begin_with(&self.shared.network, proofs);
+    }
+
+    /// Takes nodes that the ticket's only node has named, at which the first lookups begin in its place.
+    pub fn set_deputies(&mut self, nodes: Vec<NodeInfo>) {
+        self.shared.resolver.set_deputies(nodes);
     }
 
     /// What the client has done so far.

@@ -15,6 +15,7 @@ pub(crate) mod walk;
 pub use contacts::Directions;
 pub(crate) use contacts::StableContacts;
 pub use proof_chain::ProofChain;
+pub(crate) use proof_chain::end_after_founding;
 pub use resolver::LookupError;
 pub(crate) use resolver::Resolver;
 pub(crate) use table::RoutingTable;

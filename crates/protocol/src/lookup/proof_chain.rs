@@ -175,6 +175,21 @@ impl ProofChain {
     }
 }
 
+/// Ends a `page` from the genesis after the last step that [`Map::begin_with`] looks at. It is still a first page,
+/// so an asker that wants the rest asks again.
+pub fn end_after_founding(page: &mut Correction) {
+    let is_compared = |step: &Arc<Certified>| {
+        let signers = &step.header.authority;
+        signers.prefix == Prefix::ROOT && (signers.tolerated() == 0 || step.approval.is_some())
+    };
+    let last_entry = page.section.as_ref().and_then(|section| section.certified.as_ref());
+    let Some(last) = page.steps.iter().rposition(is_compared) else { return };
+    if !last_entry.is_some_and(is_compared) {
+        page.steps.truncate(page_length(&page.steps, last + 1));
+        (page.section, page.contacts) = (None, Vec::new());
+    }
+}
+
 /// How many of `steps` go in one answer: about `most`. The asker goes on from the last one's generation,
 /// which the other side of a merge may have used too, so a page ends only between generations.
 fn page_length(steps: &[Arc<Certified>], most: usize) -> usize {

@@ -11,7 +11,7 @@ use crate::history::{
     Certified, Change, Entry, Generation, Invalid, JUMP, Seat, Section, Slot, Tip,
 };
 use crate::io::{Context, Outbox};
-use crate::lookup::{ProofChain, Resolver, RoutingTable};
+use crate::lookup::{ProofChain, Resolver, RoutingTable, end_after_founding};
 use crate::map::{Anchor, Correction, Map};
 use crate::wire::{MAX_CONFLICTS, NoteBody, Response, fitting};
 use crate::{Address, Contact, Network, Notices, Peer, PublicKey, Release, Time, codec};
@@ -361,9 +361,15 @@ impl Chain {
     }
 
     /// The proof of the section, with the entries that conflict with it.
-    pub fn answer_lookup(&self, since: Generation) -> Response {
+    pub fn answer_lookup(&self, address: Address, since: Generation) -> Response {
         let contacts = || contacts_of(&self.section, self.resolver.book());
-        let correction = self.proof_chain.correction(&self.section, since, contacts);
+        let mut correction = self.proof_chain.correction(&self.section, since, contacts);
+        // Every new client asks its ticket's nodes just this, to compare how their histories begin. Once there
+        // are several sections, it seldom has any use for the rest.
+        let prefix = self.section.prefix();
+        if since == 0 && address == prefix.first() && prefix.depth() > 0 {
+            end_after_founding(&mut correction);
+        }
         let mut conflicts = Vec::from_iter(self.conflicts().take(MAX_CONFLICTS).cloned());
         if !conflicts.is_empty() {
             conflicts = fitting(conflicts, codec::encoded_len(&correction));

@@ -60,7 +60,7 @@ impl Node {
                 Response::Refused(Refusal::Starting)
             }
             Request::Map { address, since } if chain.section.prefix().covers(&address) => {
-                chain.answer_lookup(since)
+                chain.answer_lookup(address, since)
             }
             Request::Map { ref address, .. } => closest(address),
             Request::FindNode(ref address) => {

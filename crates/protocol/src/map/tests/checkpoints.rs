@@ -23,7 +23,7 @@ impl Past {
 
     /// A long history that parts from this one at the genesis. Its nodes have dropped its beginning,
     /// so it could as well have been made up by a thief of the service's key.
-    fn invented(handovers: usize) -> Self {
+    pub(super) fn invented(handovers: usize) -> Self {
         let mut past = Self { invited: 1000, ..Self::new() };
         past.sections = [(ROOT, Section::genesis(past.network()))].into();
         past.steps.clear();

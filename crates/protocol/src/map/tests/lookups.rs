@@ -5,7 +5,7 @@ use super::*;
 use crate::contact::{Book, NodeInfo};
 use crate::history::Tip;
 use crate::io::{NetOp, Outbox};
-use crate::lookup::{Resolver, walk};
+use crate::lookup::{Resolver, end_after_founding, walk};
 use crate::testing::key;
 use crate::wire::{Reply, Request, Response};
 use crate::{Peer, PublicKey, Time};
@@ -243,4 +243,87 @@ fn only_genuine_contacts_of_members_are_kept() {
     let mut bench = Bench::new(&past, Map::new(past.network()), 1);
     bench.want(ROOT.first(), 0, Vec::new()).run(|_, _, _| Some(Response::Map(correction.clone())));
     assert!(bench.resolver.book().iter().eq([&contact(1)]));
+}
+
+/// Who is asked until the first proof comes, of a ticket's `peers` and seven others that it has named.
+fn asked_with_deputies(peers: u32, answers: impl Fn(&Peer) -> bool) -> Vec<Peer> {
+    let mut past = Past::new();
+    past.split(ROOT);
+    let (mut bench, mut asked) = (Bench::new(&past, Map::new(past.network()), peers), Vec::new());
+    let named = (100..107).map(|number| NodeInfo { address: ROOT.first(), peer: peer(number) });
+    bench.resolver.set_deputies(named.collect());
+    let found = bench.want(ROOT.last(), 0, Vec::new()).run(|who, address, since| {
+        asked.push(who.clone());
+        proof(&past, address, since).filter(|_| answers(who))
+    });
+    assert_eq!(found, [Ok(())]);
+    asked
+}
+
+#[test]
+fn a_tickets_only_node_is_asked_once_the_four_that_it_has_named_are_silent_and_not_before() {
+    assert!(!asked_with_deputies(1, |_| true).contains(&peer(0)));
+    let asked = asked_with_deputies(1, |who| is(who, 0));
+    assert_eq!(asked[4..], [peer(0)]);
+}
+
+#[test]
+fn one_of_a_tickets_several_nodes_gets_no_more_paths_by_naming_others() {
+    let asked = asked_with_deputies(2, |who| is(who, 1));
+    assert!(asked.iter().all(|who| is(who, 0) || is(who, 1)));
+}
+
+#[test]
+fn a_tickets_only_node_gets_one_path_once_the_map_has_members_of_any_section() {
+    let mut past = Past::new();
+    let stale = past.correction(&ROOT.last(), 0);
+    past.split(ROOT);
+    let mut bench = Bench::new(&past, Map::new(past.network()), 1);
+    let named = (100..104).map(|number| NodeInfo { address: ROOT.first(), peer: peer(number) });
+    bench.resolver.set_deputies(named.collect());
+    assert_eq!(bench.want(ROOT.first(), 0, Vec::new()).run_with(&past), [Ok(())]);
+    for number in 0..=past.invited {
+        let contact = Contact::new(past.network(), &key("node", number), <_>::default(), 1);
+        bench.resolver.book_mut().learn(past.network(), contact);
+    }
+    // The ticket's node and those that it has named are behind, and the first two members are dead.
+    let mut members_asked = 0;
+    let found = bench.want(ROOT.last(), 0, Vec::new()).run(|who, address, since| {
+        if (100..104).chain([0]).any(|number| is(who, number)) {
+            return Some(Response::Map(stale.clone()));
+        }
+        members_asked += 1;
+        proof(&past, address, since).filter(|_| members_asked > 2)
+    });
+    assert_eq!(found, [Ok(())]);
+}
+
+#[test]
+fn a_page_that_ends_after_the_founding_shows_a_new_map_as_much_and_leads_on() {
+    let mut plain = Past::new();
+    let (mut refounded, fork) = (plain.clone(), Past::invented(1));
+    refounded.refound(ROOT, 1);
+    refounded.grow(ROOT);
+    for past in [&mut plain, &mut refounded] {
+        (0..5).for_each(|_| drop(past.hand_over(ROOT)));
+        past.split(ROOT);
+        let whole = past.correction(&ROOT.first(), 0);
+        let mut short = whole.clone();
+        end_after_founding(&mut short);
+        assert!(short.steps.len() + 5 <= whole.steps.len() && short.section.is_none());
+        for rival in [None, Some(fork.correction(&ROOT.first(), 0))] {
+            let [whole, short] = [&whole, &short].map(|page| {
+                let mut map = Map::new(past.network());
+                map.begin_with(past.network(), rival.iter().chain([page]).cloned().collect());
+                (map.anchors().clone(), map.forks().count())
+            });
+            assert_eq!(whole, short);
+        }
+        let mut bench = Bench::new(past, Map::new(past.network()), 1);
+        let found = bench.want(ROOT.first(), 0, Vec::new()).run(|_, address, since| match since {
+            0 => Some(Response::Map(short.clone())),
+            _ => proof(past, address, since),
+        });
+        assert_eq!((found, bench.asks), (vec![Ok(())], 2));
+    }
 }

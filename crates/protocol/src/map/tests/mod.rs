@@ -10,6 +10,7 @@ mod merges;
 mod proofs;
 mod refounding;
 mod refusals;
+mod slow_driver;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
