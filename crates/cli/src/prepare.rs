@@ -73,27 +73,23 @@ fn cache() -> Option<PathBuf> {
 
 /// Refuses JPEGs and texts from before a redaction, and points out tables and scans that readers could not use.
 pub async fn check(path: &Path, listing: &Listing) -> Result<()> {
-    let (mut survey, top) = (Survey::default(), path.to_owned());
-    listing.for_each_file(|path| survey.add(path));
-    let (unseen, command) = (survey.unseen(), format!("`{} prepare {}`", program(), quoted(path)));
-    let look = move || sectionstore_prepare::inspect(&top, &survey, cache().as_deref());
-    let found = tokio::task::spawn_blocking(look).await?;
-    let Inspection { outdated, doubted, bad_tables, mut named } =
-        found.context("cannot check what prepare has made")?;
-    if let Some(first) = outdated.first() {
-        bail!("not saved: {first:?} has changed or gone since it was prepared, so run {command}");
-    } else if let Some(first) = doubted.first() {
-        bail!(
-            "not saved: {first:?} may show what has been redacted in another form of its sheet, so run {command}"
-        );
+    if let Some(volume) = sectionstore_prepare::volume_around(path) {
+        sound_inspection(&volume, Survey::of_top()).await?;
     }
+    let mut survey = Survey::default();
+    listing.for_each_file(|path| survey.add(path));
+    let (unseen, command) = (survey.unseen(), command_for(path));
+    let Inspection { bad_tables, mut named, .. } = sound_inspection(path, survey).await?;
     listing.for_each_file(|path| _ = named.remove(&*spelling::canonical(path)));
-    let cost = "Readers will get the volume as plain files, and a takedown will not take a sheet's other forms.";
     if let Some((table, why)) = bad_tables.first_key_value() {
-        note(format_args!("warning: {table:?} cannot be used, as {why}. {cost}"));
+        note(format_args!(
+            "warning: {table:?} cannot be used, as {why}. Readers will get the volume as plain \
+             files, and a takedown may miss a sheet's other forms."
+        ));
     } else if let Some(first) = named.first() {
         note(format_args!(
-            "warning: {first:?} is in its volume's sheets.csv, but is not saved. {cost}"
+            "warning: {first:?} is in its volume's sheets.csv, but is not saved. Readers will not \
+             see a sheet that lacks its scan."
         ));
     } else if unseen > 0 {
         note(format_args!(
@@ -102,4 +98,24 @@ pub async fn check(path: &Path, listing: &Listing) -> Result<()> {
         ));
     }
     Ok(())
+}
+
+fn command_for(path: &Path) -> String {
+    format!("`{} prepare {}`", program(), quoted(path))
+}
+
+/// Fails if a volume that `survey` has found below `top` has forms from before a redaction.
+async fn sound_inspection(top: &Path, survey: Survey) -> Result<Inspection> {
+    let (command, top) = (command_for(top), top.to_owned());
+    let look = move || sectionstore_prepare::inspect(&top, &survey, cache().as_deref());
+    let found =
+        tokio::task::spawn_blocking(look).await?.context("cannot check what prepare has made")?;
+    if let Some(first) = found.outdated.first() {
+        bail!("not saved: {first:?} has changed or gone since it was prepared, so run {command}");
+    } else if let Some(first) = found.doubted.first() {
+        bail!(
+            "not saved: {first:?} may show what has been redacted in another form of its sheet, so run {command}"
+        );
+    }
+    Ok(found)
 }

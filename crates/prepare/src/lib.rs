@@ -25,7 +25,7 @@ mod volumes;
 
 use std::io;
 
-pub use real::{Inspection, Summary, inspect, prepare};
+pub use real::{Inspection, Summary, inspect, prepare, volume_around};
 use sectionstore_client::sheets::MADE;
 use serde::{Deserialize, Serialize};
 pub use volumes::Survey;

@@ -13,7 +13,7 @@ use sectionstore_client::sheets::{TABLE, Table};
 use sectionstore_client::{PREPARING, spelling};
 
 use crate::names::{self, Hint, Kind, Words, is_litter, join, split, upwards};
-use crate::{MADE, Remark, mets, note};
+use crate::{MADE, Remark, mets};
 
 pub const BAG: &str = "bagit.txt";
 
@@ -189,11 +189,17 @@ impl<'a> Layout<'a> {
 pub struct Survey {
     /// How many scans that browsers cannot show are in each folder.
     scans: HashMap<String, usize>,
-    tables: HashSet<String>,
-    pub(crate) prepared: BTreeSet<String>,
+    pub(crate) tables: HashSet<String>,
+    /// All that have one of the files below them. Any may have a note, which `--exclude` may have left out.
+    pub(crate) folders: BTreeSet<String>,
 }
 
 impl Survey {
+    /// For a look at the top folder's note alone.
+    pub fn of_top() -> Self {
+        Self { folders: [String::new()].into(), ..Self::default() }
+    }
+
     /// Takes the path of one of them.
     pub fn add(&mut self, path: &str) {
         let (folder, name) = split(path);
@@ -201,8 +207,9 @@ impl Survey {
             *self.scans.entry(folder.into()).or_default() += 1;
         } else if name == TABLE {
             self.tables.insert(folder.into());
-        } else if path == join(split(folder).0, note::NOTE) {
-            self.prepared.insert(split(folder).0.into());
+        }
+        if !self.folders.contains(folder) {
+            self.folders.extend(upwards(folder).map(String::from));
         }
     }
 

@@ -70,8 +70,15 @@ fn put_refuses_an_exports_own_forms_of_a_redacted_master_until_staff_decide() ->
     let link = shell.script("sectionstore put shelf/Ł*")?;
     shell.script(&format!("sectionstore get {} -o v", link.trim()))?;
     assert_eq!(shell.script("sectionstore put v")?, link);
+    shell.script("sectionstore put v/jpgs; sectionstore put v/ocr/00000002.xml")?;
     shell.script("vips black v/tif/00000002.tif 300 400")?;
-    shell.refuses("put v", "\"tif/00000002.tif\" has changed or gone since");
+    for part in ["v", "v/jpgs", "v/ocr/00000002.xml"] {
+        shell.refuses(&format!("put {part}"), "\"tif/00000002.tif\" has changed or gone since");
+    }
+    for hidden in [".*", "sheets.files", "sheets.csv", "sheets.*"] {
+        let said = shell.script(&format!("! sectionstore put v --exclude '{hidden}' 2>&1"))?;
+        assert!(said.contains("has changed or gone since"), "{hidden}: {said}");
+    }
     for _ in 0..2 {
         let said = shell.script("! sectionstore prepare v 2>&1")?;
         assert!(said.contains("księga.pdf") && said.contains("the 6 problems"), "{said}");
@@ -90,15 +97,40 @@ fn put_refuses_an_exports_own_forms_of_a_redacted_master_until_staff_decide() ->
 }
 
 #[test]
+fn put_saves_and_checks_paths_that_cannot_be_resolved() -> Result<()> {
+    let network = Network::start(BINARY, "--nodes 5 --elders 4")?;
+    let shell = prepared_shelf(&network)?;
+    shell.script("mkdir -p closed/open; mv shelf/Ł* closed/open/v; echo a > closed/open/a")?;
+    let link = shell.script("cp closed/open/a a; sectionstore put a")?;
+    assert_eq!(shell.script("exec < a; rm a; sectionstore put /dev/stdin")?, link);
+    // Without these capabilities, root may not enter the folder either.
+    let put = "cd closed/open; chmod 0 ..; \
+               setpriv --bounding-set -dac_override,-dac_read_search sectionstore put";
+    assert_eq!(shell.script(&format!("{put} a"))?, link);
+    for part in ["v", "v/jpgs"] {
+        shell.script(&format!("{put} {part}"))?;
+    }
+    shell.script("vips black closed/open/v/tif/00000002.tif 300 400")?;
+    for part in ["v", "v/jpgs"] {
+        let said = shell.script(&format!("{put} {part} 2>&1 || true"))?;
+        assert!(said.contains("has changed or gone since"), "{part}: {said}");
+    }
+    Ok(())
+}
+
+#[test]
 fn put_warns_of_a_table_that_readers_could_not_use() -> Result<()> {
     let network = Network::start(BINARY, "--nodes 5 --elders 4")?;
     let shell = prepared_shelf(&network)?;
     assert!(!shell.script("sectionstore put shelf 2>&1")?.contains("warning"));
     let said = shell.script("sectionstore put shelf --exclude '*.tif' 2>&1")?;
     assert!(said.contains(".tif\" is in its volume's sheets.csv, but is not saved"), "{said}");
+    assert!(said.contains("Readers will not see a sheet that lacks its scan"), "{said}");
+    assert!(!shell.script("sectionstore put shelf --exclude 'sheets.*' 2>&1")?.contains("warning"));
     // As a spreadsheet saves it by default on Windows.
     let said = shell
         .script(r"sed -i 's/^1r/T\xfcr/' shelf/PPN7351/sheets.csv; sectionstore put shelf 2>&1")?;
     assert!(said.contains("warning: \"PPN7351/sheets.csv\" cannot be used"), "{said}");
+    assert!(said.contains("a takedown may miss a sheet's other forms"), "{said}");
     Ok(())
 }

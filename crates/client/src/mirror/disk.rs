@@ -93,8 +93,10 @@ impl Disk {
         if !notes.join("mark").exists() && !list(&dir)?.keys().all(is_new) {
             return Err(refusal(&dir, "this is no mirror, and is not empty: name a new folder"));
         }
-        durable::create_dir(&shelf).map_err(Error::at(&shelf))?;
-        durable::create_dir(&notes.join("incoming")).map_err(Error::at(&notes))?;
+        // Each by itself, as Windows makes only the last of several new folders private.
+        for folder in [&shelf, &notes, &notes.join("incoming")] {
+            durable::create_dir(folder).map_err(Error::at(folder))?;
+        }
         for folder in [&shelf, &notes] {
             let is_open = !sectionstore_os::is_private(folder).map_err(Error::at(folder))?;
             if is_open && sectionstore_os::can_be_private(&notes.join("probe")).unwrap_or(true) {

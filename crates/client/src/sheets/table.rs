@@ -107,8 +107,7 @@ impl Table {
     /// Whether a file that starts so is meant as one. An archive may have its own table with that name, as of maps.
     pub fn is_meant(start: &[u8]) -> bool {
         let text = text::from_bytes(&start[..start.len().min(START_BYTES)]).0;
-        // A heading above the columns' names is a slip, of which its author must hear.
-        text::lines(&text).take(3).any(|(_, line)| delimiter(line).0 >= 2)
+        header_delimiter(&text).is_some()
     }
 
     /// Reads it however a spreadsheet has saved it. This does not look whether the files are there.
@@ -172,6 +171,14 @@ fn delimiter(line: &str) -> (usize, u8) {
     b"\t;,".map(known).into_iter().max_by_key(|it| it.0).expect("there are three")
 }
 
+/// That of the line with the columns' names. A title above that line is a slip, of which its author must hear.
+fn header_delimiter(text: &str) -> Option<u8> {
+    // Further down, a few of those words may be cells of some other table.
+    let enough = |nth| if nth < 3 { 2 } else { COLUMNS.len() };
+    let mut lines = text::lines(text).map(|it| delimiter(it.1)).enumerate();
+    lines.find_map(|(nth, (named, by))| (named >= enough(nth)).then_some(by))
+}
+
 /// It goes on past a `fault` where it can, and notes only the first.
 fn read(
     bytes: &[u8],
@@ -185,8 +192,15 @@ fn read(
     if let Some(at) = text.find(text::UNDECODED).filter(|_| has_errors) {
         *fault = Some(BadTable::Row { line: text::line_at(&text, at), why: text::NOT_UTF8.into() });
     }
-    let first = text::lines(&text).next().unwrap_or_default().1;
-    let mut rows = spreadsheet::rows(&text, delimiter(first).1, true);
+    let by = header_delimiter(&text);
+    let mut rows = spreadsheet::rows(&text, by.unwrap_or(b','), true).peekable();
+    let is_a_title = |row: &Result<spreadsheet::Row, _>| {
+        let is_known = |cell: &&str| COLUMNS.contains(&&*heading(cell));
+        by.is_some() && row.as_ref().is_ok_and(|it| it.cells().filter(is_known).count() < 2)
+    };
+    while rows.next_if(is_a_title).is_some() {
+        fault.get_or_insert(BadTable::Column(COLUMNS[0]));
+    }
     let header = Vec::from_iter(rows.next().ok_or(BadTable::Empty)??.cells().map(heading));
     // A misspelt column must not pass for an unknown one, or a takedown would miss its files.
     let is_amiss = |name: &&str| header.iter().filter(|it| it == name).count() != 1;

@@ -65,6 +65,28 @@ fn a_malformed_table_is_refused_with_its_line() {
 }
 
 #[test]
+fn a_title_above_the_header_is_a_fault_that_hides_no_row_from_a_takedown() {
+    for (above, by) in [("Baptisms\n", ","), ("Baptisms,1788\n,,\n", ";"), ("sep=;\n", ";")] {
+        let text = format!("{above}{HEADER}1,1.jpg\n").replace(',', by);
+        let (table, fault) = Table::salvage(text.as_bytes());
+        assert_eq!(table.sheets, [sheet("1", "1.jpg")], "{text}");
+        assert_eq!(fault, Some(BadTable::Column("label")), "{text}");
+    }
+}
+
+#[test]
+fn a_whole_header_is_found_below_many_rows_but_two_of_its_words_are_not() {
+    for above in [",,,,\n,,,,\n,,,,\n", "Baptisms,,,,\n1788,,,,\n,,,,\n"] {
+        for by in [",", ";"] {
+            let text = format!("{above}{HEADER}1,1.jpg\n").replace(',', by);
+            assert!(Table::is_meant(text.as_bytes()), "{text}");
+            assert_eq!(Table::salvage(text.as_bytes()).0.sheets, [sheet("1", "1.jpg")], "{text}");
+        }
+    }
+    assert!(!Table::is_meant(b"map,kind,copy\n1,,\n2,,\n3,image,master\n"));
+}
+
+#[test]
 fn mutants_of_a_table_are_refused_or_survive_being_written() {
     let table = format!("{HEADER}'=1,a/1.jpg,t/1.jpg,m.tif,\"1,.txt\"\n\"ü\"\"\",2.jpg,,m.tif,\n");
     sectionstore_fixtures::mutate(&[&table], 5000, |bytes| {

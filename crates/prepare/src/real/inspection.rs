@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
 use sectionstore_client::sheets::{BadTable, TABLE, Table};
@@ -28,11 +28,23 @@ pub struct Inspection {
     pub named: BTreeSet<String>,
 }
 
+/// A path may be readable and yet have no real one: below a folder that the user may not enter, or as `/dev/stdin`.
+fn real_or_given(path: &Path) -> PathBuf {
+    disk::real_path(path).unwrap_or_else(|_| Path::new(".").join(path))
+}
+
+/// The prepared volume of which `path` is only a part.
+pub fn volume_around(path: &Path) -> Option<PathBuf> {
+    let path = real_or_given(path);
+    let nearest = path.ancestors().find(|it| it.join(NOTE).is_file());
+    nearest.filter(|it| *it != path).map(Path::to_owned)
+}
+
 /// Looks at the volumes that `survey` has found below `top`, and changes nothing there.
 pub fn inspect(top: &Path, survey: &Survey, cache: Option<&Path>) -> io::Result<Inspection> {
     let mut found = Inspection::default();
-    for root in &survey.prepared {
-        let folder = disk::real_path(&top.join(root))?;
+    for root in survey.folders.iter().filter(|it| top.join(it).join(NOTE).is_file()) {
+        let folder = real_or_given(&top.join(root));
         let note = Note::parse(&read(&folder.join(NOTE), MOST_BYTES)?);
         let (stamps, files) =
             (Stamps::load(&folder, cache), BTreeSet::from_iter(disk::list(&folder)?.0));
@@ -53,6 +65,9 @@ pub fn inspect(top: &Path, survey: &Survey, cache: Option<&Path>) -> io::Result<
         let doubts =
             note.doubts.iter().filter(|(path, it)| !files.contains(*path) || has(path, &it.hash));
         found.doubted.extend(doubts.map(|it| join(root, it.0)));
+        if !survey.tables.contains(root) {
+            continue;
+        }
         match read(&folder.join(TABLE), MOST_BYTES).map(|it| Table::parse(&it)) {
             Ok(Ok(table)) => {
                 let forms = table.sheets.iter().flat_map(|it| it.forms());

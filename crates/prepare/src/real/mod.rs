@@ -17,7 +17,7 @@ use sectionstore_client::sheets::TABLE;
 use serde::Serialize;
 
 use self::disk::Disk;
-pub use self::inspection::{Inspection, inspect};
+pub use self::inspection::{Inspection, inspect, volume_around};
 use self::tools::Tools;
 use crate::names::{Words, join, upwards};
 use crate::note::NOTE;

@@ -89,6 +89,45 @@ fn a_pdf_with_a_page_for_each_sheet_is_a_form_of_all_and_stays_so() {
 }
 
 #[test]
+fn a_sheet_that_joins_an_edited_table_has_the_volumes_pdf_as_a_form() {
+    let memory = prepared("{1,2,4}.tif");
+    edit(&memory, |it| {
+        Some(if it.starts_with("4,") { it.replace("all.pdf", "") } else { it.into() })
+    });
+    memory.set("3.tif", "found later");
+    memory.set("all.pdf", "one|two|three|four");
+    assert_eq!(memory.run(), "");
+    let rows = ["1: 1.tif all.pdf", "2: 2.tif all.pdf", "3: 3.tif all.pdf", "4: 4.tif"];
+    assert_eq!(memory.rows(""), rows);
+    memory.set("3.tif", "redacted");
+    assert_eq!(memory.run(), "all.pdf");
+}
+
+#[test]
+fn pdfs_that_staff_give_to_some_rows_spread_to_no_others_at_first_or_on_renaming() {
+    let memory = Memory::of("{1,2,3,4}.tif");
+    memory.set("deed.pdf", "one|two");
+    memory.set("will.pdf", "three|four");
+    let pairs = [(1, "deed"), (2, "deed"), (3, "will"), (4, "will")];
+    let rows = pairs.map(|(n, pdf)| format!("{n},,,{n}.tif,,{pdf}.pdf\n")).concat();
+    memory.set(TABLE, format!("label,image,thumbnail,master,text,other\n{rows}"));
+    assert_eq!(memory.run(), "");
+    assert_eq!(memory.rows(""), pairs.map(|(n, pdf)| format!("{n}: {n}.tif {pdf}.pdf")));
+    (1..=4).for_each(|n| rename(&memory, &format!("{n}.tif"), &format!("0{n}.tif")));
+    assert_eq!(memory.run(), "");
+    assert_eq!(memory.rows(""), pairs.map(|(n, pdf)| format!("{n}: 0{n}.tif {pdf}.pdf")));
+}
+
+#[test]
+fn a_row_that_staff_type_for_a_new_scan_gets_the_volumes_pdf() {
+    let memory = prepared("{1,2,3}.tif");
+    memory.set("4.tif", "found later");
+    memory.set(TABLE, memory.text(TABLE) + "4,,,4.tif,,\n");
+    assert_eq!(memory.run(), "");
+    assert_eq!(memory.rows(""), [1, 2, 3, 4].map(|it| format!("{it}: {it}.tif all.pdf")));
+}
+
+#[test]
 fn a_change_to_the_volumes_pdf_puts_no_sheet_in_doubt() {
     let memory = prepared("{1,2,3}.tif");
     memory.set("all.pdf", "one|black|three");

@@ -217,6 +217,7 @@ impl Run<'_> {
             let is_new =
                 |path| self.note.seen.get(path).is_none_or(|it| it.listed == 0 || it.has_gone);
             wholes.iter().filter(|it| is_new(it.0)).for_each(|it| wholes::state(&mut rows, it));
+            self.extend(&mut rows, &wholes, earlier, &known);
             let named = rows.paths();
             // Their table has the last word on the pages.
             remarks.retain(|it| !named.contains(&*it.path) && !self.volume.mets.contains(&it.path));

@@ -4,17 +4,22 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use sectionstore_client::sheets::{MOST_FORMS, Sheet};
+use sectionstore_client::spelling;
 
 use super::Run;
 use crate::names::{split, upwards};
-use crate::rows::{Known, Rows, is_output};
+use crate::rows::{Known, Row, Rows, is_output};
 
 /// Each with the folder whose sheets it holds.
 pub type Wholes = BTreeMap<String, String>;
 
+/// The first that we have not made, which is its scan if it has one.
+fn own_file(sheet: &Sheet) -> Option<&str> {
+    sheet.forms().map(|it| it.1).find(|it| !is_output(it))
+}
+
 fn is_below(sheet: &Sheet, folder: &str) -> bool {
-    let scan = sheet.forms().map(|it| it.1).find(|it| !is_output(it));
-    scan.is_some_and(|it| upwards(it).any(|it| it == folder))
+    own_file(sheet).is_some_and(|it| upwards(it).any(|it| it == folder))
 }
 
 /// The further forms that several of the `sheets` have.
@@ -51,14 +56,45 @@ impl Run<'_> {
         }
         wholes
     }
+
+    /// Adds those of the `wholes` that the table has to the rows whose scans are new. A scan that has only a new name
+    /// is not, nor is one in an `old` table that staff have written before the first run.
+    pub(super) fn extend(&self, rows: &mut Rows, wholes: &Wholes, old: &[Sheet], known: &Known) {
+        let (seen, files) = (&self.note.seen, &self.volume.files);
+        let is_first = seen.values().all(|it| it.listed == 0);
+        let given = old.iter().filter(|_| is_first).flat_map(Sheet::forms);
+        let given = HashSet::<_>::from_iter(given.map(|it| spelling::canonical(it.1)));
+        let gone = seen.iter().filter(|it| !files.contains(it.0));
+        let gone = HashMap::<_, _>::from_iter(gone.map(|(_, it)| (&it.hash, it.listed)));
+        let is_new = |Row { sheet, page, .. }: &Row| {
+            let is_unlisted = |path: &str| {
+                let here = seen.get(path).filter(|it| !it.has_gone).map(|it| it.listed);
+                let moved = known.get(path).and_then(|it| gone.get(&it.hash)).copied();
+                here.filter(|it| *it > 0).or(moved).unwrap_or(0) < page.unwrap_or(1)
+                    && !given.contains(&spelling::canonical(path))
+            };
+            sheet.master.as_deref().or(own_file(sheet)).is_some_and(is_unlisted)
+        };
+        for whole in wholes {
+            if rows.paths().contains(&**whole.0) {
+                add(rows, whole, is_new);
+            }
+        }
+    }
 }
 
 /// Adds the PDF at `path` to the rows in `folder`, unless the table has it already.
-pub fn state(rows: &mut Rows, (path, folder): (&String, &String)) {
-    if !rows.paths().contains(&**path) {
-        let sheets = rows.rows.iter_mut().map(|it| &mut it.sheet);
+pub fn state(rows: &mut Rows, whole: (&String, &String)) {
+    if !rows.paths().contains(&**whole.0) {
+        add(rows, whole, |_| true);
+    }
+}
+
+fn add(rows: &mut Rows, (path, folder): (&String, &String), is_meant: impl Fn(&Row) -> bool) {
+    for Row { sheet, .. } in rows.rows.iter_mut().filter(|it| is_meant(it)) {
         // The first four columns may yet be filled.
-        for sheet in sheets.filter(|it| is_below(it, folder) && it.others.len() + 4 < MOST_FORMS) {
+        let has_room = sheet.others.len() + 4 < MOST_FORMS;
+        if has_room && is_below(sheet, folder) && sheet.forms().all(|it| it.1 != path) {
             sheet.others.push(path.clone());
         }
     }
