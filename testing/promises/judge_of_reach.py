@@ -39,7 +39,28 @@ def of_browsing(judge: 'Judge') -> list[Sight]:
     ]
 
 
-SIGHTS = {'upkeep': of_upkeep, 'browsing': of_browsing}
+def of_crawled(judge: 'Judge') -> list[Sight]:
+    return [('D170', 'a crawler that is held back', 'read', lambda r: r['status'] == 429)]
+
+
+def of_reserve(judge: 'Judge') -> list[Sight]:
+    return [
+        ('D171', 'a crawler that is held back', 'read', lambda r: r['status'] == 429),
+        ('D171', 'a loan from the reserve', 'reserve', lambda e: e['percent'] is not None and e['percent'] < 100),
+        ('D171', 'a node that has used most of its allowance', 'traffic', lambda e: e['bytes'] > 0.6 * e['allowance']),
+        ('D172', 'a get that has waited', 'get', lambda g: g.get('due') and g['t'] - g['a'] > 20),
+    ]
+
+
+def of_sealed(judge: 'Judge') -> list[Sight]:
+    return [
+        ('D165', 'a command that has sealed its notice', 'steward', lambda e: e.get('is_sealed') and not e['code'] and not e.get('unconfirmed')),
+        ('D165', 'a refused read', 'read', lambda r: r['status'] == 451),
+        ('D166', 'a grant that writes until it is revoked', 'write', lambda w: w['grant'].startswith('fired') and w['ok']),
+    ]
+
+
+SIGHTS = {'upkeep': of_upkeep, 'browsing': of_browsing, 'crawled': of_crawled, 'reserve': of_reserve, 'sealed': of_sealed}
 
 
 def sights(judge: 'Judge') -> None:

@@ -47,7 +47,7 @@ def is_calm(judge: 'Judge', call: Event, seconds: float) -> bool:
 
 def calms(judge: 'Judge') -> None:
     for r in [] if judge.meta.get('destroys') else reads(judge):
-        if is_calm(judge, r, READS_RESUME):
+        if is_calm(judge, r, READS_RESUME) and (r.get('role'), r['status']) != ('crawler', 429):
             judge.check('D5 no read fails after a calm minute', r['status'] not in FAILURES and not r.get('is_cut'), r, f"{r['status']} {r.get('said')}")
     for w in uploads(judge):
         if is_calm(judge, w, WRITES_RESUME):

@@ -29,6 +29,9 @@ def takedowns(judge: 'Judge') -> None:
     for e in judge.of['taken down']:
         judge.check('D159 no takedown is lifted', e['status'] == 451 or e['status'] in (0, -1, 429, 503) and not e['must'], e, f"{e['what']}: {e['status']}")
         judge.notes[f"a record that is taken down gave {e['status'] or 'no answer, or an error of `get`'}"] += 1
+    for e in judge.of['denied download']:
+        # The rest is what the sockets' buffers had.
+        judge.check('D164 a denial ends a download under way', e['status'] == 200 and e['length'] < e['size'] / 4, e, f"{e['status']}, {e['length']} bytes")
     for e in judge.of['purge copy']:
         judge.check('D160 a purge is a copy first', not e['nowhere'], e, f"{e['when']}: {e['nowhere']} chunks are neither on a node nor in the copy")
         if e['when'] != 'killed':

@@ -72,6 +72,27 @@ def small_storm(net: Network) -> None:
     net.finish()
 
 
+def small_liars(net: Network) -> None:
+    """The same writers, while three of ten elders lie, among kills and joins. Spares fetch their bundles from the liars too."""
+    net.found(22, '--elders 10')
+    net.add_name('alpha')
+    net.fill(60)
+    bucket = Bucket(net, net.gateways[1:3])
+    net.load(writes=2, reads=8, folders=False)
+    three = net.random.sample([node for node in net.elders() if node.invite], 3)
+    with net.meanwhile(*small_writers(net, bucket)):
+        for lies in (['corrupter'] * 3, ['willing', 'forger', 'replayer'], ['pretender', 'refuser', 'equivocator']):
+            net.phase('they lie as ' + ', '.join(lies))
+            for node, lie in zip(three, lies):
+                node.is_busy = True
+                net.corrupt(node, lie)
+            rage(net, 35, ['kill', 'pause', 'restart', 'join'], (3, 7), most=28)
+    net.destroy(*three)
+    net.settle('the end of the liars', at_least=15)
+    bucket.read_back()
+    net.finish()
+
+
 def s3_flood(net: Network) -> None:
     """A gateway gets 300 uploads at once, and 60 more to one key, beside a second gateway's. Meanwhile elders die, and the quorum goes for 25 s."""
     net.found(16, '--elders 7')
@@ -189,5 +210,5 @@ def default_split(net: Network) -> None:
         raise SetupFailed('the section did not split')
 
 
-for play in (small_power, small_storm, s3_flood, corrected, lone_writer, default_split):
+for play in (small_power, small_storm, small_liars, s3_flood, corrected, lone_writer, default_split):
     scenario(play)

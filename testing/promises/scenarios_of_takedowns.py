@@ -1,6 +1,8 @@
 """What staff have taken down, through an upgrade, and through a purge that is undone."""
 import concurrent.futures
+import contextlib
 import glob
+import http.client
 import itertools
 import json
 import os
@@ -9,6 +11,8 @@ import subprocess
 import threading
 import time
 import urllib.request
+from collections.abc import Callable
+from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 from pathlib import Path
 
@@ -51,11 +55,15 @@ def enrol(net: Network, invite: str) -> None:
     net.wait(lambda: node.address, 30)
 
 
-def upgrade_staff(net: Network) -> None:
-    """The last release has names, S3 uploads under way, takedowns, a deny list and a desk. It is upgraded by the changelog's steps, under churn."""
+def last_release() -> str:
     if not os.path.isfile(old := os.path.abspath(os.environ.get('OLD', ''))):
         raise SetupFailed("this needs the last release's program in $OLD")
-    net.program = old
+    return old
+
+
+def upgrade_staff(net: Network) -> None:
+    """The last release has names, S3 uploads under way, takedowns, a deny list and a desk. It is upgraded by the changelog's steps, under churn."""
+    net.program = old = last_release()
     net.found(30, kib=1024, upgrades=True)
     net.add_name('alpha')
     net.fill(100)
@@ -137,9 +145,8 @@ def upgrade_staff(net: Network) -> None:
     net.finish()
 
 
-def purge_undone(net: Network) -> None:
-    """Among kills, a box is withdrawn, purged and given back. The purge and its undoing are killed at first, and a mirror follows each step."""
-    net.found(20, '--elders 10')
+def purge_and_give_back(net: Network, once_saved: Callable[[], None] = lambda: None, also: Callable[[], AbstractContextManager[object]] = nullcontext) -> None:
+    """`also` goes on beside the kills."""
     net.fill(60)
     net.grant('letters', 'letters')
     shared = small(net, 'bagit.txt')
@@ -173,7 +180,8 @@ def purge_undone(net: Network) -> None:
         copy = {os.path.basename(path) for path in tree_of(net.work + '/steward.purged')}
         net.note('purge copy', when=when, chunks=len(chunks), nowhere=len(chunks - on_disks(net) - copy), on_nodes=len(chunks & on_disks(net)))
 
-    with unrest(net):
+    once_saved()
+    with unrest(net), also():
         mirror(is_down=False)
         number = surely(lambda: net.steward('withdraw', 'withdraw', 'letters/box', files=own.values()))['number']
         time.sleep(WITHIN_SECONDS)
@@ -199,5 +207,87 @@ def purge_undone(net: Network) -> None:
     net.finish()
 
 
-for play in (upgrade_staff, purge_undone):
+def denials(net: Network) -> None:
+    """Among kills, a denied scan is copied, moved and corrected. A film is denied during its download, and the list gets damaged."""
+    net.found(16, '--elders 7', kib=1024)
+    net.fill(40)
+    for name in ('letters', 'copies'):
+        net.grant(name, name)
+    (deny_list := Path(net.work, 'denied')).touch()
+    gateway = net.add_gateway(64, 'main', '--deny-list', deny_list)
+    scan, film = net.new_file(900), net.new_file(40 << 20)
+    Path(net.work, 'film').write_bytes(content(*film))
+    film_link = net.must('put', 'film', '--grant', net.grants['main'])
+
+    def ask(written: Event, inner: str, **facts: object) -> None:
+        for path in (None, *['/c/' + into.split('/')[0] for into in [written['into']] if into]):
+            for is_ranged in (False, True):
+                net.read(written, gateway, is_ranged and not path, inner=inner, path=path, **facts)
+
+    def download() -> None:
+        """The reader takes 64 KiB, and the rest only once the film has been denied."""
+        with contextlib.closing(http.client.HTTPConnection(gateway.ip, 8080, 60)) as connection:
+            connection.request('GET', '/a/' + film_link)
+            reply = connection.getresponse()
+            length = len(reply.read(1 << 16))
+            net.deny(deny_list, film_link)
+            time.sleep(2)
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                while piece := reply.read(1 << 16):
+                    length += len(piece)
+        net.note('denied download', status=reply.status, length=length, size=film[1])
+
+    with unrest(net):
+        box = aside(net, 'ada', {'scan': scan, **small(net, 'other')}, 'letters/box')
+        ask(box, 'scan', due='D164')
+        net.note('deny', by=gateway.name, a=net.deny(deny_list, 'letters/box/scan'), files=[scan])
+        download()
+        denied = [(box, 'scan'), (aside(net, 'ada', {'': scan}), ''), (aside(net, 'ada', {'twin': scan}, 'copies/box'), 'twin')]
+        for written, inner in denied:
+            ask(written, inner)
+        net.phase('the folder changes, and the path gets new bytes')
+        corrected = aside(net, 'ada', {'old/scan': scan, **small(net, 'scan', 'new')}, 'letters/box')
+        denied[0] = corrected, 'old/scan'
+        sound = deny_list.read_text()
+        for damaged in (sound, sound[:len(sound) // 2], sound + film_link + '\n', '', None):
+            net.phase('the list is sound' if damaged == sound else 'the list is damaged')
+            deny_list.unlink() if damaged is None else deny_list.write_text(damaged)
+            time.sleep(2.1)
+            for written, inner in denied:
+                ask(written, inner)
+            ask(corrected, 'scan', due='D164')
+            if damaged not in (sound, ''):
+                result = net.command('operator', 'gateway', '--listen', '127.2.0.99:8080', '--deny-list', deny_list, timeout=20)[0]
+                net.note('must refuse', promise='D130', what='a start', is_kept=True, **result)
+        deny_list.write_text(sound)
+        net.note('must refuse', promise='D130', what='a mistyped path', **net.command('steward', 'deny', 'add', 'letters/box/scam', '--deny-list', deny_list)[0],
+                 is_kept=deny_list.read_text() == sound)
+    net.settle('the unrest')
+    net.finish()
+
+
+def purge_undone(net: Network) -> None:
+    """Among kills, a box is withdrawn, purged and given back. The purge and its undoing are killed at first, and a mirror follows each step."""
+    net.found(20, '--elders 10')
+    purge_and_give_back(net)
+
+
+def upgrade_undone(net: Network) -> None:
+    """As `purge-undone`, with a box that the last release has saved. The network is upgraded first, nodes join throughout, and no read may fail."""
+    net.program = last_release()
+    net.found(30, upgrades=True)
+
+    def upgrade() -> None:
+        for party in net.nodes:
+            party.program = net.program
+        net.program, net.prepare = BINARY, lambda node: setattr(node, 'program', BINARY)
+        for gateway in net.gateways:
+            restart(net, gateway)
+        upgrade_under_churn(net)
+        net.settle('the upgrade')
+
+    purge_and_give_back(net, upgrade, lambda: net.meanwhile((10, lambda: net.add(1))))
+
+
+for play in (upgrade_staff, purge_undone, upgrade_undone, denials):
     scenario(play)

@@ -1,8 +1,11 @@
-"""The main job, across an upgrade. It needs the last release's program in $OLD, and a folder of real files in $SCANS."""
+"""The main job, across an upgrade. It needs the last release's program in $OLD, and `upgrade` a folder of real files in $SCANS."""
 import concurrent.futures
+import filecmp
 import json
 import os
+import platform
 import random
+import re
 import shutil
 import threading
 import time
@@ -26,6 +29,7 @@ class Record:
     """`what` is a link or a name. `tree` has the digest of each original by its path, which is '' for a file alone."""
     what: str
     tree: dict[str, str]
+    is_listed: bool = False
 
     def url(self, path: str) -> str:
         root = '/a/' if self.what.startswith('link1') else '/c/'
@@ -54,11 +58,17 @@ def folder_of(net: Network, name: str, files: list[Path]) -> Path:
 def save(net: Network, source: Path, into: str = '') -> Record:
     words = ['--into', into, '--yes'] if into else []
     done = json.loads(net.must('put', source, '--json', '--grant', net.grants[into or 'main'], *words))
-    return Record(f"{into}@{done['version']}" if into else done['link'], tree_of(str(source)))
+    return Record(f"{into}@{done['version']}" if into else done['link'], tree_of(str(source)), done.get('listed', False))
 
 
 def on_disks(net: Network) -> set[str]:
     return {chunk for node in net.up() for chunk in node.chunks()}
+
+
+def is_of_a_register(net: Network, chunk: str) -> bool:
+    """Whether it is a register's list or version, as docs/rescue.md describes them. `put` adds these beside the record."""
+    data = next(Path(node.path(chunk)).read_bytes() for node in net.keepers(chunk) if node.has(chunk))
+    return data.startswith(b'sslist1\n') or re.match(rb'.register\.[0-9a-f]{30}', data) is not None
 
 
 def fill(net: Network) -> tuple[list[Record], Record, set[str]]:
@@ -73,7 +83,10 @@ def fill(net: Network) -> tuple[list[Record], Record, set[str]]:
     before = on_disks(net)
     record = save(net, folder_of(net, 'doomed', shared + doomed))
     net.say(f'saved {len(files)} real files, {sum(f.stat().st_size for f in files) / 1e6:.0f} MB')
-    return kept, record, on_disks(net) - before
+    added = on_disks(net) - before
+    own = {chunk for chunk in added if not is_of_a_register(net, chunk)}
+    net.say(f'the record to be purged has added {len(own)} chunks, and its register {len(added - own)}')
+    return kept, record, own
 
 
 def read(net: Network, gateway: Party, record: Record, path: str) -> None:
@@ -176,7 +189,8 @@ def upgrade(net: Network) -> None:
             newest = int(net.must('--version').split()[-1].rstrip(')'))
             net.note('rules', are_new=net.wait(lambda: all(s['protocol'] == newest for s in net.sections), 60))
             step(net, 'steward', 'clear-alarm', '--yes')
-            net.note('adopted', records=step(net, 'steward', 'adopt', '--yes').get('records', []),
+            listed = [r.what for r in [*kept, doomed] if r.is_listed]  # `adopt` names only the others.
+            net.note('adopted', records=listed + step(net, 'steward', 'adopt', '--yes').get('records', []),
                      folders=[r.what for r in [*kept, doomed] if r.what.startswith('link1') and '' not in r.tree])
             purge(net, doomed, chunks, kept[0])
             read_all(net, kept, old)
@@ -188,4 +202,53 @@ def upgrade(net: Network) -> None:
     net.finish()
 
 
-scenario(upgrade)
+def runs(node: Party, program: str) -> bool:
+    """Whether the process that has last written the node's status has the bytes of `program`."""
+    try:
+        return filecmp.cmp(os.readlink(f"/proc/{node.status().get('pid')}/exe"), program, shallow=False)
+    except OSError:
+        return False
+
+
+def upgrade_signed(net: Network) -> None:
+    """The last release's nodes update themselves to this program under load, but for two whose owners have not agreed. No read may fail."""
+    if not os.path.isfile(old := os.path.abspath(os.environ.get('OLD', ''))):
+        raise SetupFailed("this needs the last release's program in $OLD")
+    net.program, net.flags = old, lambda i: ['--updates', 'on'] * (i not in (3, 4))
+    # A section that must seat an old node keeps the old rules, so the 14 willing nodes can fill these seats.
+    net.found(16, '--elders 13 --split-at 45', kib=1024, caches=(0, 0), upgrades=True)
+    net.add_name('alpha')
+    net.fill(60)
+    for party in [*net.nodes, net.gateways[0]]:
+        party.program = old
+    net.program = BINARY
+    net.kill(net.gateways[1], kind='upgrade')
+    net.wake(net.gateways[1])
+    if not net.wait(lambda: net.http(net.gateways[1], '/readyz')[0] == 200, 30):
+        raise SetupFailed('the new gateway did not get ready')
+    _, number, *_, protocol = net.must('--version').rstrip(')').split()
+    Path(net.work, 'programs').mkdir()
+    shutil.copy(BINARY, f'{net.work}/programs/linux-{platform.machine()}')
+
+    def have_updated() -> bool:
+        return all(runs(node, BINARY if node.flags else old) for node in net.nodes)
+
+    net.load(writes=2, reads=10, audits=False)
+    net.phase('the update')
+    step(net, 'put', 'programs', '--grant', net.grants['main'])
+    for node in net.nodes:
+        net.note('fault', kind='update', who=node.name)
+    step(net, 'steward', 'release', number, 'programs', '--spread-hours', 0, '--yes')
+    net.note('rules', are_new=net.wait(lambda: all(s['protocol'] == int(protocol) for s in net.sections) and have_updated(), 400))
+    net.phase('kills, after which the installed program must launch the new one')
+    for node in net.random.sample(net.nodes, 4):
+        net.kill(node)
+        time.sleep(1)
+        net.wake(node)
+    net.settle('the update')
+    net.note('rules', are_new=net.wait(have_updated, 20))
+    net.finish()
+
+
+for play in (upgrade, upgrade_signed):
+    scenario(play)

@@ -21,6 +21,8 @@ pub struct Facts<'a> {
     pub given: BTreeMap<Hash, Given>,
     /// What honest nodes have accepted.
     pub accepted: Vec<&'a Accepted>,
+    /// When the node that gave an entry had accepted it. A fleet has too many acceptances to search.
+    accepted_by_giver: BTreeMap<Hash, Vec<Span>>,
     /// When the first of them accepted each entry.
     pub first_accepted: BTreeMap<Hash, Span>,
     /// The first acknowledged write of each seed that is never purged, and its chunk.
@@ -86,6 +88,7 @@ impl<'a> Facts<'a> {
         let chunks = content::addresses(&Vec::from_iter(saved.keys().copied()));
         Ok(Self {
             network: Network::new(genesis.context("no record names the network")?)?,
+            accepted_by_giver: accepted_by_giver(&accepted, &given),
             first_accepted: first_accepted(&accepted),
             start: accepted.iter().map(|accepted| accepted.span.end).min().unwrap_or(0),
             faults: faults.into_iter().map(with_end).collect(),
@@ -123,8 +126,8 @@ impl<'a> Facts<'a> {
     pub fn certified(&self, entry: &Hash) -> Option<Millis> {
         let first = self.first_accepted.get(entry)?.end;
         let Some(Given { by, at, .. }) = self.given.get(entry) else { return Some(first) };
-        let own = self.accepted.iter().filter(|a| a.node == *by && a.hash == *entry);
-        let last = own.filter(|a| a.span.start <= *at).map(|a| a.span.end.min(*at)).max();
+        let own = self.accepted_by_giver.get(entry).into_iter().flatten();
+        let last = own.filter(|span| span.start <= *at).map(|span| span.end.min(*at)).max();
         let may_have_lost_it = |since: Millis| {
             self.faults.iter().any(|(fault, undone)| {
                 let loses = matches!(fault.kind, Kind::OldDisk | Kind::EmptyDisk | Kind::Outside);
@@ -144,6 +147,19 @@ impl<'a> Facts<'a> {
     pub fn clock(&self, time: Millis) -> String {
         format!("{:.1} s", time.saturating_sub(self.start) as f64 / 1000.0)
     }
+}
+
+fn accepted_by_giver(
+    accepted: &[&Accepted],
+    given: &BTreeMap<Hash, Given>,
+) -> BTreeMap<Hash, Vec<Span>> {
+    let mut spans: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for Accepted { node, hash, span, .. } in accepted {
+        if given.get(hash).is_some_and(|given| given.by == *node) {
+            spans.entry(*hash).or_default().push(*span);
+        }
+    }
+    spans
 }
 
 fn first_accepted(accepted: &[&Accepted]) -> BTreeMap<Hash, Span> {

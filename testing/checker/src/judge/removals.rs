@@ -56,6 +56,10 @@ fn is_running(facts: &Facts, section: &Section, node: &Address, span: Span) -> b
         }
         _ => span.start <= undone.end,
     });
+    // Most removals are of such nodes, and the next search is of all events.
+    if is_hit {
+        return false;
+    }
     let has_stopped = facts.events.iter().any(|event| match event {
         Event::Departed(gone) => {
             let asked = |fault: &Fault| fault.kind == Kind::Leave && fault.span.start <= span.end;
@@ -66,7 +70,7 @@ fn is_running(facts: &Facts, section: &Section, node: &Address, span: Span) -> b
         }
         _ => false,
     });
-    !is_hit && !has_stopped && !facts.lost.iter().any(|lost| lost.nodes.contains(node))
+    !has_stopped && !facts.lost.iter().any(|lost| lost.nodes.contains(node))
 }
 
 /// Whether the elders that lie, or that were cut off from `node` at some time in `span`, are no quorum.

@@ -156,7 +156,7 @@ impl Repair<'_> {
 ///
 /// No node receives faster than its downlink, and the chunks that only some set of nodes can send
 /// go no faster than those nodes' uplinks together. The most burdened set is sought by dropping
-/// the least burdened node again and again; missing it would only make the bound lower.
+/// the least burdened thousandth again and again; missing it would only make the bound lower.
 fn least_seconds(transfers: Vec<(BTreeSet<Address>, Address, f64)>) -> f64 {
     let mut receiving = BTreeMap::<Address, f64>::new();
     let mut sending = BTreeMap::<BTreeSet<Address>, f64>::new();
@@ -171,11 +171,15 @@ fn least_seconds(transfers: Vec<(BTreeSet<Address>, Address, f64)>) -> f64 {
             let part = bytes / sources.len() as f64;
             sources.iter().for_each(|source| *burdens.entry(*source).or_default() += part);
         }
-        let Some((lightest, _)) = burdens.iter().min_by(|a, b| a.1.total_cmp(b.1)) else {
+        if burdens.is_empty() {
             return time;
-        };
+        }
         time = time.max(sending.values().sum::<f64>() / burdens.len() as f64 / UPLOAD);
-        sending.retain(|sources, _| !sources.contains(lightest));
+        let mut nodes = Vec::from_iter(burdens);
+        nodes.sort_by(|a, b| a.1.total_cmp(&b.1));
+        nodes.truncate(nodes.len().div_ceil(1000));
+        let lightest = BTreeSet::from_iter(nodes.into_iter().map(|(node, _)| node));
+        sending.retain(|sources, _| sources.is_disjoint(&lightest));
     }
 }
 
