@@ -44,6 +44,13 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [checks/0.6.0-keys-faults.md](checks/0.6.0-keys-faults.md) | An independent test of the steward's commands under kills and full disks, of a large re-founding, and of the upgrade's steps. |
 | [checks/0.6.0-late-mends.md](checks/0.6.0-late-mends.md) | An independent reading of the late mends that had no tester. Nothing was run. |
 | [checks/0.6.0-t-times.md](checks/0.6.0-t-times.md) | An independent test of the note that keeps S3's times when versions are withdrawn. |
+| [checks/0.6.0-far-times.md](checks/0.6.0-far-times.md) | An independent test of a bound on S3's times, which was left out, and a reading of the argument on a second copy of a key. |
+| [checks/0.6.0-unchecked.md](checks/0.6.0-unchecked.md) | An independent test of the last mends: sheets' takedowns, redactions, and uploads at holders without a share. |
+| [checks/0.6.0-first-contact.md](checks/0.6.0-first-contact.md) | An independent test of a new client's first contact, and of counting a crawl's late reads. |
+| [checks/0.6.0-release.md](checks/0.6.0-release.md) | The last check of 0.6.0's builds, upgrade, earlier formats and installing. |
+| [checks/0.6.0-last.md](checks/0.6.0-last.md) | The last outside check of 0.6.0's promises, with every run. |
+| [checks/0.6.0-driver.md](checks/0.6.0-driver.md) | An independent test of taking replies before timers. |
+| [checks/0.6.0-guides.md](checks/0.6.0-guides.md) | An independent test that follows the guides as a newcomer would. |
 | [last-check-0.5.0.md](last-check-0.5.0.md) | The last check of 0.5.0: scenarios, storms, the upgrade and the fixes' cost. |
 | [scripts-on-0.5.0.md](scripts-on-0.5.0.md) | The verdict of each script of 0.4.0's bugs. |
 | [release-check.md](release-check.md) | The outside check of 0.4.0: each run and its verdict. |
@@ -60,9 +67,12 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [full-size.md](full-size.md) | The runs of 25,000 nodes, real and simulated, and a million on paper. |
 | [thousands-of-homes.md](thousands-of-homes.md) | Whether the aims for reading hold when one gateway faces thousands of mixed homes. |
 | [where-the-time-goes.md](where-the-time-goes.md) | Where the time went among 5,000 homes, and what that says of the engine and of dividing the sections. |
+| [timings-0.6.0.md](timings-0.6.0.md) | Timing 0.6.0 beside 0.5.0, Kubo and the first complete version, with every run. |
+| [25000-homes.md](25000-homes.md) | The main job at full size: the missed target, where the time went, and a gateway that stops for minutes. |
 | [v0.1.0.md](v0.1.0.md) | The first whole version, which later ones are measured against. |
 | [simplifying.md](simplifying.md) | What was merged, removed or left alone once the features were done. |
 | [words.md](words.md) | Replacing our private words with the field's. |
+| [finer-points.md](finer-points.md) | Inner workings and rare cases that docs/ links to. |
 
 | Sections and their history | |
 |---|---|

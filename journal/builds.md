@@ -50,3 +50,5 @@ the `Dockerfile`, for want of an engine; and macOS, for which `dist/check-macos`
 
 Wine found two bugs that the compiler did not. A private file could not be renamed while it was open, so no secret could be written. And the service
 took a killed node's exit code of 0 to mean that it had left.
+
+For 0.6.0, Wine found another fault: a mirror refused its own notes, as only the last of several new folders becomes private there. qemu cannot start an ARM program again, as the program does to hide a secret in its arguments, so that is not run on ARM.

@@ -92,7 +92,46 @@ That run also showed a false alarm. Its words now claim only what is known, as n
 
 ## One read in a flood
 
-**Not traced.** In one run of all stages, `a_flood_removes_no_node_stops_no_read_and_takes_bounded_memory` failed, as one of 38 new readers could not reach the flooded node. The nodes logged nothing.
-The same build then passed 16 runs of the test, and ten of `lab flood`, whose slowest read took 0.34 s. A dial waits for 4 s, and the failed run had only three reads fewer than usual, so its dial may have been refused and not timed out.
+In one run of all stages, `a_flood_removes_no_node_stops_no_read_and_takes_bounded_memory` failed, as one of 38 new readers could not reach the flooded node. The nodes logged nothing.
+The same build then passed 16 runs of the test, and ten of `lab flood`. **The product had a fault that fails such a reader, and it is mended.** That it caused this very run is inferred.
 
-That build let [noq take 128 packets in a turn](small-gains.md), which changes how a flooded node shares its time. We took that out as a precaution, with no evidence that it was the cause. The test is unchanged.
+Under load a node has a caller prove its address by a Retry, which names the connection id for the caller's next packets. noq drew that id from 24 random bits, and did not look whether it was in use.
+If it was, the caller's packets went to the other connection, which dropped them, and the dial timed out after 4 s. Each connection has several ids, and a flood leaves thousands in use. 0.5.0 has the same code.
+
+We added 4 to 12 threads of new readers to `lab flood`, each reader with an address of its own, in runs of 60 s on a crowded machine. The last two lines also logged each Retry, and ran side by side.
+
+| | readers | Retries | ids that were in use | failed |
+|---|---|---|---|---|
+| as it was | 15,848 | | | 4 |
+| as it was, logged | 19,566 | 16,595 | 4 | 3 |
+| with 64 random bits | 50,094 | 44,571 | 0 | 0 |
+
+Chance gives 4.3 such ids for the second line, at up to 7,000 in use. The three that failed had the very addresses that got them. The fourth reader got in after 2.3 s, probably as the other connection had ended.
+All seven failures were dials without an answer. None was a refusal, a bad token or a reset, and the kernel dropped no packet for want of room. By reading, the test's 17 readers in ten seconds stay well within their address's share of handshakes.
+
+Drawing again until the id is free would leave the time until the caller's next packet open, so the id is now wholly random. `no_caller_that_has_proved_its_address_is_taken_for_another_connection` has 10,000 callers beside 10,000 ids, and failed at caller 1,577 before.
+
+**Two wrong guesses:**
+
+- That the dial was refused and did not time out, as the failed run had only three reads fewer than usual. A timeout of the run's last read costs no more than that, and most ids are in use by then.
+- That [noq's 128 packets in a turn](small-gains.md) were the cause, which that build had. We took them out as a precaution. The failures above are without them.
+
+The flood's test is unchanged.
+
+## A purge under restarts that never pause
+
+In one run of all stages, `readers_get_every_other_record_while_one_is_purged_and_brought_back_under_churn` failed, as `withdraw --undo` stayed unconfirmed for 360 s. No read failed. The nodes' logs were not kept, so the cause is inferred.
+
+After three rounds, that test restarts five of its ten nodes in turn. It waits only for the map, which a restart does not change, so there is no pause. Chance decides how many of the four elders are among the five.
+A script did the same, about ten times a second, during `steward revoke`. These are the runs in which the command gave the same error:
+
+| elders among the five | 92519ecb | aef2f20b |
+|---|---|---|
+| one or two | 0 of 2 | 0 of 2 |
+| three | 2 of 4 | 1 of 4 |
+| four | 4 of 4 | 4 of 4 |
+
+So the day's changes were not the cause. The promises let a write fail while faults last, and need two thirds of the elders, so the test asked for too much. The unchanged test passed ten further runs.
+
+Now, once a command has not succeeded for 60 s, the restarts hit only one elder until it does. Our first form counted only attempts that had failed, but one attempt can wait for minutes.
+With all elders forced among the five, each command that got stuck succeeded within about 11 s of that switch. The new test passed six runs of six.

@@ -1005,3 +1005,11 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | The judge of reads' bytes | It makes a record's bytes once for each distinct right answer. A wrong one is judged each time. | As strict, by an independent reading. The key has all that the comparison uses: every seed, the range, the hash, the length and whether it was cut. Only an answer that has been compared and found right gets in, and a right answer drew no other demand before. A wrong one is still a violation that no loss excuses. |
 | `known-bugs/s3/time-goes-forward.py`, and the two seeded tests of edits' notes | [The bug is fixed](bugs/time-goes-forward.md#the-fix-the-notice-names-the-note), and the script's case is part of `mistakes` in `s3_faults.py`. The seeded tests keep their seeds, histories and demands in `s3/tests/withdrawn.rs`, where the steward now writes the note. | As strict, by an independent reading. The two seeded tests differ only in who writes the note. `mistakes` has the script's theft, its cure through S3 and both demands, though at a new gateway and not a running one, which the new seeded test covers. None has a new file after a fast clock's version, and [that fails](bugs/time-goes-forward.md#an-independent-test). |
 | Two assertions of `prepare`'s tests: that a second run passes, and that `put` only warns of a master that has gone | [An independent test](checks/0.6.0-t-prepare.md) found that both let an unredacted form through. Both commands must now fail. Neither was released. | stricter |
+| The judge's searches | It indexes acceptances by entry, skips a search whose result is unused, and bounds repair by dropping a thousandth of the nodes at a time. | As strict, by an independent reading. The first two give the same values, and so does the third up to 1,000 nodes. A rehearsal's record gave the same verdict and figures. |
+| The scenario `upgrade` | It was written for 0.3.0, and took a register's two chunks for the purged record's. It now leaves those out by their bytes. It also expected `adopt` to name folders that `put` had listed. | By an independent reading, as strict for the purge. Its check of `adopt` now tests nothing, as 0.5.0 leaves no folder unlisted. |
+| The new scenario `upgrade-signed` | It first had 16 seats for 16 nodes, of which two never upgrade, so the section kept the old rules. It now has 13. | By an independent reading, the first form asked for what the design excludes. The guide and the known issues now say so. |
+| `dist/test` | The ARM node gets its invite in a file, as qemu cannot start the program again. | By an independent reading, it no longer tries a secret in the arguments on ARM, which never ran. |
+| The outside judge's rule for D55 | Each chunk that a failed audit names must be borne out, where one sufficed. | Stricter. |
+| The outside judge's rule for a calm minute | It passes over a 429 to a crawler, a role that only the new scenarios have. | No older record is judged otherwise. |
+| The new outside scenario `reserve` | After its first run it got one more crawl, as its `get` had not needed to wait. | Stricter. |
+| `readers_get_every_other_record_while_one_is_purged_and_brought_back_under_churn` | It could [restart most elders without a pause](chance-failures.md#a-purge-under-restarts-that-never-pause), and still demanded that commands succeed. Once one has been stuck for 60 s, only one elder is now restarted until it succeeds. | Two independent readings: the old test was wrong, and the new one is as strict for what is promised. It no longer demands that commands end while several elders keep restarting, or that reads bear that for over 60 s a command. |

@@ -3,6 +3,56 @@
 These are of earlier commits, so the manual no longer has them. [docs/performance.md](../docs/performance.md) describes the homes and the machine.
 Times are in ms, and commas separate runs. A run marked † is void, as the emulator delivered over 1% of its packets late.
 
+## 0.4.0 beside Kubo with IPFS Cluster
+
+0.4.0 is `4d170276`. [release-timings.md](release-timings.md) has every run of this section and the next.
+
+testing/lab/beside.py target/release/sectionstore --records 500
+    testing/lab/beside.py kubo --records 500
+
+Both keep eleven copies in 200 homes. Each run has 500 reads. Under churn, five nodes are killed and five frozen within 42 s.
+
+| | 0.4.0 | Kubo 0.40.1 with Cluster 1.1.6 |
+|---|---|---|
+| calm: p50 | 132†, 143, 134† | 2,111, 2,025, 2,097 |
+| p99 | 210†, 241, 252† | 4,906, 5,055, failed |
+| failed reads | 0, 0, 0 | 3, 3, 6 |
+| churn: p50 | 135†, 147, 140† | 2,114, 2,040, 2,086 |
+| p99 | 234†, 254, 278† | failed in all three |
+| failed reads | 0, 0, 0 | 16, 6, 17 |
+
+The aim, a p99 of half any peer's, is **met** against Kubo. No other peer ran behind homes.
+Kubo had [the settings that gave its best p99](release-timings.md#making-it-fair-to-kubo). Its failures were not traced, and may come of those settings. Writes and repeated reads were not compared.
+
+## 0.4.0 among many homes
+
+lab --binary BINARY reads --mixed --records 200 ROW
+
+There are 600 homes. With `faults`, each minute two nodes are killed, two frozen and two added.
+
+| ROW | | 0.4.0 | 0.3.0 | aim |
+|---|---|---|---|---|
+| `faults,seconds=50` | p50 | 145, 138, 141 | 144, 144, 151 | 140: **missed** |
+| | p99 | 257, 236, 228 | 329, 335, 284 | 260: met |
+| | the slowest of 1,863 | 408 | 614 | p99.9 of 450: too few reads |
+| `new` | p99 | 413, 369, 379 | 491, 537, 543 | 600: met |
+| | s until ready | 6.2, 6.4, 6.5 | 3.9, 4.2, 4.2 | 10: met |
+| `faults,rate=48,seconds=73` (`c7f884ec`, 250 records) | p50 | 135, 137, 141 | 141, 149, 144 | 150: met |
+| | p99 | 239, 243, 245 | 227, 271, 264 | 350: met |
+| | p99.9 of all 10,290 | 310 | 358 | |
+| | the gateway's processor s a GiB | 15.0, 13.6, 13.4 | 19.2, 21.7, 19.7 | 10: **missed** |
+| | the nodes', beyond idling | 45, 40, 38 | 52, 58, 57 | 20: **missed** |
+
+## Repair with 2 GB on each node
+
+Each of 250 nodes had a virtual machine, with an uplink of 20 Mbit/s, and 30 were lost within a minute (`65fb469`, [one run of `lab fleet`](lab.md#repair-at-full-size)).
+Every chunk had five holders 8 s after the last loss, and reads had a p99 of 453.
+That is only the time to remove the last dead node, as every new holder had been a spare. New spares were still being filled, at about 1 MB/s a node, when the run ended.
+
+## Relays
+
+For 25,000 nodes, eight gateways and 2,000 reads a second, all relays together carry 1 Gbit/s each way. That is extrapolated from `lab routers warm idle`, with 28 and 140 nodes.
+
 ## Beside the first complete version
 
     testing/lab/beside.py BINARY --nodes 100
@@ -89,3 +139,16 @@ The next rows had `--nodes 60` on six shared cores.
 | | p99 | 572, 722 | 621, 492, 402 | 400: **missed** |
 | `calm,routers,seconds=30` | p99 | 295, 488, 354 | 587, 456, 358 | |
 | `restarted,routers,times=2` | p99 | 285, 575, 331 | 723 | 550: **missed once** |
+
+## Further figures of 0.6.0, from busy machines
+
+The manual has no room for these. Mirrors shared three cores with five or six nodes on loopback. The first row is of a release build, and the others of the `edit` profile.
+
+| `get --mirror` | |
+|---|---|
+| a first run, 2,010 versions of one small change each | 2.7 s |
+| the index of a million files | 180 MB |
+| one of those files changed or withdrawn | 1.4 to 1.6 s, as `SHA256SUMS` is written again |
+| one folder withdrawn | 3.9 s, as the newest version is listed again |
+
+A second `prepare` took 0.03 processor seconds for 12 large TIFFs or 8 JPEG 2000s of 12 million pixels, and 0.25 for 400 small TIFFs.

@@ -82,7 +82,7 @@ Those are within the same aims, the cut's only just. Their median is two round t
 ### What it does not show
 
 - **Real amounts of data.** A node held 60 chunks in the median, about 1 MB, and not 26 GB. So repair took no time, and 2,000 records of 2 MiB would be 128 times the bytes.
-  [performance.md](../docs/performance.md#repair-with-2-gb-on-each-node) has repair with gigabytes, among 250 nodes.
+  [earlier-figures.md](earlier-figures.md#repair-with-2-gb-on-each-node) has repair with gigabytes, among 250 nodes.
 - **Home links.** There was no loss, no limit on rates, no NAT and no relay. Nodes did not lie, and no section shrank enough to merge.
 - **Promise 5 after the cut.** A census needs a pause in the churn, so the next one came eight minutes later.
 - **Less processor time.** A node that is starved of it is still removed ([known issues](../docs/known-issues.md#speed-and-small-costs)).

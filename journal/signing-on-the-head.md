@@ -90,6 +90,23 @@ Then a backup's dropped `contacts` would outrank an offline change of key, or ti
 The builder argued that each file must outrank the last, so that their ranks have no bound. But the steward's offline steps also rise for ever, and stay below a seal. The bound comes from the 16 bits that nodes of 0.5.0 compare.
 Larger seals, or voiding by the number where no key has changed, would narrow it. A wider rank in a later protocol could end it.
 
+### Could a command refuse instead?
+
+We went through the three cases again before 0.6.0, on paper, and built nothing.
+
+| refusal | why not |
+|---|---|
+| `announce` refuses an offline notice while the network's head is unsealed, as a seal of it may be at large | The head is the same after every `announce` without the key. So an offline folder could never revoke twice. |
+| A copy seals nothing that it has not signed itself | That ends only the test's way in. Any other command in the copy seals too. A revocation that was made without a quorum is also finished by `announce`, whose folder a whole copy cannot be told from. |
+| A seal is stored only once a node has it | That node may then go off, and bring the seal back later. |
+| `--deliver` refuses while a killed change of key may be at large | The killed command has reached no node that answers, and the key has no note of it. So all that `--deliver` can see is as if that command had never run. |
+| The root key refuses its fourth undelivered purge or voiding in a row | That copy can count them. But each way on is such a notice, so it could not replace a stolen key until a quorum had adopted one of its files, which may be lost. It also cannot tell a dropped file from one that another machine has delivered. |
+| A dropped file is voided by a higher number alone | The file has no field for a number, so `sign` of 0.5.0 would sign the old one. |
+
+In the first two cases the command that is undone sees nothing of its rival, and the rival has done nothing wrong until it is killed. Seals of 8 in place of 2 would bear 15 dropped files in place of 3, but the root's count would last for 4,000 commands in place of 16,000. That only moves both bounds.
+
+[An independent reading](checks/0.6.0-far-times.md#a-second-copy-of-a-key) upholds the first five rows. The last is only not built, as the manual already asks for one release throughout.
+
 ## What has no fix
 
 An independent test has checked both arguments.

@@ -101,7 +101,7 @@ The row was `faults,rate=48,seconds=20,warm=5,cores=16`, with 974 reads and no m
 
 - The first two lines are the same gateway, so they show the noise. No change moves the p99 by more than that, but for one run of 657.
 - The first change alone, which is what is merged, was not among these gateways. In the first trial it saved nothing.
-- The first two changes save 11%, and were cheaper than both of those lines in each round. The 128 packets alone are 7%, also in each round. That needs a copy of noq in which three lines differ. It is [a patch](patches/longer-turns-in-noq.patch) until [a failed flood](chance-failures.md#one-read-in-a-flood) is traced.
+- The first two changes save 11%, and were cheaper than both of those lines in each round. The 128 packets alone are 7%, also in each round. That needs a copy of noq in which three lines differ. It stayed [a patch](patches/longer-turns-in-noq.patch) because of [a failed flood](chance-failures.md#one-read-in-a-flood), for which another cause has since been found.
 - [The third change](patches/verify-stripes-where-they-arrive.patch) adds nothing to those, and makes the client's clock harder to follow.
 - [The gate](patches/narrow-window-as-a-crawl-begins.patch) costs these reads nothing. But `a_lasting_overload_is_noticed_although_the_processors_speed_swings`, which was written meanwhile, fails with it. So its gain at a crawl's start is left for later.
 

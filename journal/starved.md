@@ -94,3 +94,5 @@ its endpoints has 128 turns, as a node has 4, and a late dial gives up its turn 
 begins 256 a second, and a calm one queues only beyond 128 new holders at once. A dial that has queued is dropped if nobody waits for it any more.
 A hard limit on dials under way was rejected on paper: after the loss of a zone, dead peers would hold all the turns for 4 s each.
 The bound has a test. **The collapse itself was not reproduced**, so that this cures it is reasoning.
+
+[Three gateways among 25,000 homes](25000-homes.md#a-gateway-stops-for-minutes) have since stopped for minutes, which may be the same.

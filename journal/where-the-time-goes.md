@@ -15,7 +15,7 @@ No byte was wrong, no chunk was lost, and no history forked. This entry has [the
 | **Why was one saved chunk twice unavailable** in [the last blackout](thousands-of-homes.md#not-traced)? | If it recurs: the judge's `failed_reads` has the chunk and the second, the record has who held it, and their logs are kept. |
 | **Why were four healthy nodes removed?** Their hosts were nearly full, so we guess that they were starved. | The judge's `healthy_removed`, beside that host's stalls and stolen time, which are now noted every two seconds. A removal on a host with slack is our fault. |
 
-Only 25,000 homes can then show the target: 2,000 records of 2 MiB a second, three quarters uncached, with a p99 of 350 ms on 48 gateway cores.
+Only [25,000 homes](25000-homes.md), which have since run, can show the target: 2,000 records of 2 MiB a second, three quarters uncached, with a p99 of 350 ms on 48 gateway cores.
 
 ## The limit
 
@@ -38,10 +38,10 @@ All of these are calculated.
 | `HOMES` | `HOSTS` | `GATEWAYS` | cores, at 8 a machine | reads a second | uploads | takes |
 |---|---|---|---|---|---|---|
 | 5,000 | 27 | 6 | 264 | 6 × 67 | 4.6 MB/s | 24 min, or 27 with `RIVAL` |
-| 25,000 | 126 | 30 | 1,248 | 30 × 67 | 23 MB/s | 28 min |
+| 25,000 | 139 | 30 | 1,352 | 30 × 67 | 23 MB/s | 28 min |
 
 - **Gateways:** the emulator was sound at 62 uncached reads a second on one machine, and void at 125. Their processor seconds, and not their machines, count against the 48 cores.
-- **Hosts:** 185 homes keep a host 32% busy in the calm, 44% under churn, 55% after the loss and in the dark, and fill it in the growth and the return. Stolen time comes on top. At full size a host has 198, and the emulator joins at most 170 machines.
+- **Hosts:** 185 homes keep a host 32% busy in the calm, 44% under churn, 55% after the loss and in the dark, and fill it in the growth and the return. Stolen time comes on top. At full size a host has 180, and the emulator joins at most 170 machines.
   Give the disks 12 GB of memory, and set `net.core.rmem_max` as for any gateway.
 - **Phases:** two minutes of calm, and half a minute without load; three in which a node dies and one joins each second; a minute's crawl from 64 addresses at five times the people's rate; a sudden loss of 10%; and 55% dark for two minutes, at a quarter of the load, with their return.
 - **Reads** come from 2,000 addresses at each gateway, each on a new connection. 77% are of any record, and the others of 32, with a skew of 0.9. The cache has 512 MiB, and none on disk.
@@ -63,7 +63,7 @@ The crawl is three times a gateway's capacity only if that is about 110 to 140 r
 | computing to waiting | Shares of the cores' time, until 90% had finished. *Sending* is all time in the kernel, so it includes calls on files. *Disk* is idle time with a disk's request under way. The emulator is apart, but a tunnel between machines is not. |
 | stalled, lost | What was waited for: the share of the time in which some thread lacked a core or the disk, and the packets that homes' full queues dropped. The wait in those queues is not measured. |
 | the last | That machine's load, stolen time and work, which tell a slow machine from one with more to do |
-| late | Above 1% of the packets, the phase measures the emulator, and is void. For one gateway it is too high, as late arrivals are set against the few packets that it sends. |
+| late | Above 1% of the packets, the phase measures the emulator, and is void. For one gateway it is too high, and can pass 100, as late arrivals are set against the few packets that it sends. |
 
 ## The rehearsal
 

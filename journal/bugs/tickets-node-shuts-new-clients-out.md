@@ -1,6 +1,6 @@
 # A ticket's node shuts new clients out until the full hour
 
-**Open** for addresses that have read their share, and otherwise fixed. Found among [5,000 homes](../where-the-time-goes.md#what-else-it-found).
+**Open** for addresses that have read their share and then draw over about 2 MB each. A new client now draws about 10 KB of that. Found among [5,000 homes](../where-the-time-goes.md#what-else-it-found).
 
 Six addresses each started a client without a map every ten seconds. Their ticket named only the founder, whose allowance gave each hour what 300 GB a month do.
 After twelve minutes, all new clients of all six addresses failed, until 13:00:00 exactly. Clients that had a map went on.
@@ -35,9 +35,42 @@ The tests found two more causes:
 A refusal is QUIC's own, so it is not signed, and a node that is stopping sends the same. So it only changes the words of an error, and nobody waits for the hour because of it.
 A client still says that no node answers if the node is of 0.5.0, or if a flood takes all the refusals.
 
+## Drawing less
+
+A new client drew two things from its ticket's node that it did not need from there.
+
+| change | what it leaves out |
+|---|---|
+| Asked from the genesis for the first address of its own section, a node ends the page after the founding, once there are several sections. | Up to 96 steps, the section and its contacts. The client had compared only the founder's terms and re-foundings, and dropped the rest. Clients of 0.5.0 ask the same question. |
+| If its ticket names one node, a client asks that for four members of its section, and begins its first lookups at those. | Sixteen answers and more, and the whole proof for any address in that node's own section. It costs a round trip and a handshake. |
+
+These are the bytes that the ticket's node counted for strangers, for each client that looks up 16 addresses. The network had 40 real nodes in 5 or 6 sections of 4 elders, on loopback.
+
+| | lookups begin at the ticket's node | at its members |
+|---|---|---|
+| whole page | 17,400 | 16,100 and 15,400 |
+| short page | 17,200 | **9,400 and 9,100** |
+
+Neither gains much alone there, as among so few sections some lookup fetches the node's proof anyway, and a proof of four elders is short.
+Among hundreds of sections the page is the larger part: 96 steps of 19 elders are 230 KiB. That is calculated, and was not measured.
+`a_new_client_draws_little_more_than_a_handshake_from_its_tickets_only_node` holds the figure under 14,000.
+
+All of it draws on the address's share, and is rubbish once that is gone. With the real `Allowance`, thirty addresses with gateways each start a client every ten seconds for twenty minutes.
+The table gives the first of the 120 turns in which one is shut out.
+
+| chunks read from the node in a turn | 12 KB a client | 15 | 20 | 40 | 100 | 200 |
+|---|---|---|---|---|---|---|
+| 1, as at an average home | never | never | never | never | 91 | 52 |
+| 4 | never | never | never | 102 | 60 | 39 |
+| the whole hour at once | never | never | 102 | 51 | 20 | 10 |
+
 ## What is left
 
-Keep the map between commands, as is the default, and use a ticket that names many nodes. Neither of these is built:
+The allowance is unchanged, so the expected failure stands: its clients draw 40 KB each. With 9,400 bytes its hour passes.
+No rule for the accounts passes it for free. Its eight gateways read 275 MB of an hour of 309, and its clients need 86 more. So these addresses would get more than they do now, or all readers about a quarter less.
 
-1. Give answers an account apart from reads. That would mend it, but an address in a crowd could then take more of a node's hour than it can now.
-2. Draw less. Without a checkpoint, a new client takes up to 96 steps from the genesis from each node of its ticket. That is probably most of what it draws.
+- Thirty such addresses that go on for a whole hour are still shut out, by calculation after about half of it.
+- A client that has a checkpoint, or whose ticket names several nodes, begins its lookups at the ticket's nodes as before. A liar among several would otherwise get more of a walk's paths.
+- A node of 0.5.0 still sends the whole page, and so does any node while there is one section.
+
+Keep the map between commands, as is the default, and use a ticket that names many nodes.

@@ -108,3 +108,46 @@ A noted addition is also replayed as a replacement, and so takes the time of a f
 | Assume it only in folders that have lost a path | It narrows the bug, and a thief's file at the top defeats it. |
 
 [What else the test found](../checks/0.6.0-t-times.md) is mended.
+
+## A bound on what readers are shown
+
+**This was built, and is not in the program.** [An independent test](../checks/0.6.0-far-times.md) found that it trades this bug for the worse one. It is kept as [a patch](../patches/show-no-time-far-ahead.patch) on `6b9e0630`, which this section describes.
+
+**While readers are shown a fast clock's time, no note can be right.** Let a thief add `spam`, a year ahead. If staff later save `spam`, it must be later than that, and if they save `new`, it must not.
+A gateway has no secret, so whatever tells it the two apart confirms anyone's guess at the withdrawn name. But the first demand is there only because a reader may have seen that time.
+
+- **No reader is shown a time that is over 15 minutes ahead.** He gets the gateway's present time. Stored times and conditions are as before. A request's clock may differ from the gateway's by as much, so we guessed that a gateway that is merely slow hides nothing. That is wrong if its clients share its clock.
+- **The note has the steward's clock** for a version that is over 30 minutes ahead of it. New paths then need only be later than that.
+- **The note says which changes are additions,** so those no longer take their folder's time.
+
+We played the same 400 histories under each rule, with a fifth of the edits a year ahead, and asked a new gateway after each step.
+
+| rule | histories with a time that is a year too late | with new bytes that are shown no later than the old, where the model's are later |
+|---|---|---|
+| before | 156 | 14 |
+| the steward's clock alone | 35 | 16 |
+| and the bound on what is shown | 35 | 0 |
+| and additions | 5 | 0 |
+
+The patch's seeded test fails without either of the first two rules. Its first draft passed without the steward's clock, as a lead of 1,000 years overflowed a version's time.
+On real processes, with a thief a year ahead, `aws s3 sync` skipped the correction of a new file before, and sends it with the patch. A mirror by `rclone copy --update` still gives up the thief's file when staff use its path again.
+
+**What it costs.** A key that is over 15 minutes ahead has another time at each look. `If-Modified-Since` then gets the bytes, and `If-Unmodified-Since` gets 412, although nothing has changed.
+By reading, if such a key replaces one that was a few minutes ahead, it is shown as the earlier until those minutes have passed. Conditions are right meanwhile.
+Gateways of 0.5.0 show any time. By reading, a mirror that took a thief's time from one, and goes by times alone, keeps his file if staff use its path again after the withdrawal.
+
+**What the patch leaves open.**
+
+| case | why |
+|---|---|
+| A version that is at most 30 minutes ahead at its withdrawal still gives new files its time. | Readers may have been shown it. |
+| A later file in a folder that the fast clock has made, and that staff keep, can get that folder's time. | The folder's first page is hidden, and the note has only the folder. Three of the five histories are of this kind, by reading them. |
+| By reading, a deletion through a gateway whose own clock is ahead can date new files too late. | Its row leads to a hidden version. We took the other two histories for this kind. |
+
+A file that the fast clock has itself changed stays ahead after `restore`, with or without a withdrawal. On real processes `aws s3 sync` skipped its correction, before and after this change.
+
+| not built | why not |
+|---|---|
+| Elders refuse a version that is far ahead | S3's rows have times too, which they cannot read, and nodes of 0.5.0 would take it. |
+| The gateway refuses to list or write a key that is far ahead | One version of a thief's would close the bucket for as long as he likes. |
+| The note also turns back the files that the fast clock has changed | Running gateways would have to date all again at each withdrawal, and rows that were written since keep the lead. This is left to try. |

@@ -1,6 +1,6 @@
 # A busy gateway's uploads can take 43 s
 
-**Fixed.** Found among [5,000 homes](../where-the-time-goes.md#what-else-it-found). The fix has not run there.
+**Fixed.** Found among [5,000 homes](../where-the-time-goes.md#what-else-it-found). [Among 25,000](../25000-homes.md#the-three-mends), one of some 12,000 uploads still took 47 s.
 
 Each gateway read 67 records a second, and uploaded 0.7 chunks. From the ninth minute of reads until the blackout, 14 of 1,359 uploads took 42 to 46 s, where the median was 1.5. All were saved.
 

@@ -7,7 +7,7 @@ An independent test, for 30 minutes on real processes: networks of 5 or 6 nodes,
 | what | now |
 |---|---|
 | Answers from kept headers did not count towards a file's popularity. So the busiest small files looked cold, and an overload shed their first reads after a correction or an eviction: 9 of 25, in a test. | Mended, with that test. |
-| A theft that is undone by two commands can still move the times, and `aws s3 sync` then skips a correction. So does a withdrawal that comes before the cure. | [Open](../bugs/time-goes-forward.md#what-stays). The README and the changelog now say "one command". |
+| A theft that is undone by two commands can still move the times, and `aws s3 sync` then skips a correction. So does a withdrawal that comes before the cure. | [Open](../bugs/time-goes-forward.md). The README and the changelog now say "one command". |
 | After `deny add --purged-for-good`, the same command without that flag fails and calls the denial incomplete, while `deny list` does not. | Left. |
 | A mirror's index from a build before the checksums is called damaged. Deleting it, as the error says, works. | Left, as no release has made one. |
 
