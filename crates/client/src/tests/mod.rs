@@ -2,6 +2,7 @@
 
 mod attributes;
 mod cover;
+mod each_call;
 mod edits;
 mod files;
 mod folders;

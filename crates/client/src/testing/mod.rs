@@ -1,5 +1,7 @@
 //! Chunks in memory, for tests here and in other crates.
 
+mod each_call;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -12,6 +14,7 @@ use sectionstore_protocol::testing::Cast;
 use sectionstore_protocol::{Address, Params, Prefix, codec};
 use tokio::time::Instant;
 
+pub use self::each_call::{Failure, Mishap, fail_each_call};
 use crate::{
     ChunkSource, CollectionVersion, Error, FileLink, FolderEntry, Link, Publisher, Reader, Sink,
     folder, register,
@@ -48,6 +51,10 @@ pub struct State {
     pub writes: usize,
     /// The bytes that writers had to send.
     pub sent_bytes: usize,
+    /// The reads, writes and questions for the takedowns that were begun.
+    pub calls: usize,
+    /// What befalls the call with this number.
+    pub mishap: Option<(usize, Mishap)>,
 }
 
 impl Memory {
@@ -201,7 +208,9 @@ impl ChunkSource for Memory {
             self.state().reads += 1;
             self.round_trip().await;
             let mut state = self.state();
-            if state.taken_down.contains(&address) {
+            if let Some(failure) = state.begin_call() {
+                return Err(failure.of_read(address));
+            } else if state.taken_down.contains(&address) {
                 return Err(Error::TakenDown(address));
             } else if state.unavailable.contains(&address) {
                 return Err(Error::Unavailable(address));
@@ -236,6 +245,9 @@ impl ChunkSource for Memory {
     }
 
     fn taken_down(&self) -> BoxFuture<'_, Result<crate::IsTakenDown, Error>> {
+        if self.state().begin_call().is_some() {
+            return Box::pin(async { Err(Error::UnknownTakedowns) });
+        }
         let now = self.state().taken_down.clone();
         Box::pin(async { Ok(Arc::new(move |chunk: &Address| now.contains(chunk)) as _) })
     }
@@ -264,7 +276,9 @@ impl Sink for Memory {
                 tokio::time::sleep(Duration::from_secs(1)).await;
             }
             let mut state = self.state();
-            if state.unavailable.contains(&address) {
+            if let Some(failure) = state.begin_call() {
+                return Err(failure.of_write());
+            } else if state.unavailable.contains(&address) {
                 return Err(Error::NotSaved(WriteError::NoQuorum));
             }
             if state.chunks.insert(address, bytes.clone()).is_none() || !options.ask_first {
