@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::pin::pin;
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::TryStreamExt;
@@ -15,10 +15,8 @@ use sectionstore_protocol::notice::Takedowns;
 
 use super::EditTarget;
 use super::summary::MOST_DIFFERENCES;
+use super::touched::{SetPaths, VERSIONS_AT_ONCE};
 use crate::console::note;
-
-/// Each reads the few pages on the way to a path.
-const VERSIONS_AT_ONCE: usize = 32;
 
 pub enum CollectionChange {
     /// A folder takes the place of `to`. So does a file, unless `to` is a folder to put it in.
@@ -54,6 +52,9 @@ pub(super) struct Applied {
     pub old: Link,
     /// The change's paths, with what each had before.
     pub found: Steps,
+    /// The last version up to which an earlier try has found those paths untouched, and the same for this try. A try
+    /// that looked into all versions again would lose every race.
+    untouched: (Option<CollectionVersion>, OnceLock<CollectionVersion>),
 }
 
 /// A change is to one twin alone, as that is the only way to merge them.
@@ -100,16 +101,18 @@ impl CollectionChange {
             edit.take_in(pages);
         }
         let old = edit.link().clone();
+        let checked = last_try.as_ref().and_then(|it| it.untouched.1.get().cloned());
+        let untouched = (checked, OnceLock::new());
         if let (Self::Put { link: Link::Folder(_), to, adds: true, .. }, Some(last)) =
             (self, last_try)
             && edit.get(&to.path).await? == last.edit.beside(Some(&last.old)).get(&to.path).await?
         {
             let mut edit = last.edit.beside(root);
             edit.set(&to.path, last.edit.get(&to.path).await?).await?;
-            return Ok(Applied { edit, old, found: last.found });
+            return Ok(Applied { edit, old, found: last.found, untouched });
         }
         let found = self.apply(&mut edit).await?;
-        Ok(Applied { edit, old, found })
+        Ok(Applied { edit, old, found, untouched })
     }
 
     /// Gives a restored part the ETags and metadata that it had.
@@ -190,12 +193,12 @@ impl CollectionChange {
         }
     }
 
-    /// Whether the change finds at its paths what it would have found in the version `base`.
+    /// Whether no version since `base` has touched the change's paths, even if they look the same again.
     pub(super) async fn is_foreseen(
         &self,
         reader: &Reader,
         (base, newest): (Option<Head>, Option<&CollectionVersion>),
-        Applied { old, found, .. }: &Applied,
+        Applied { old, found, untouched, .. }: &Applied,
     ) -> Result<bool> {
         let base = match base {
             Some(head) => Some(reader.version(head.record).await?),
@@ -227,20 +230,27 @@ impl CollectionChange {
                 folder = folder_of(folder);
             }
         }
-        let Self::Put { adds: true, to, .. } = self else {
-            return Ok(self.apply(&mut then).await? == *found);
-        };
         // Others may have added to the same folder, even the same files. So only the paths that it still sets count.
-        match (then.get(&to.path).await?, now.get(&to.path).await?) {
-            (then, now) if then == now => return Ok(true),
-            (Some(Link::File(_)), _) => return Ok(false),
-            _ => {}
+        let folder = match self {
+            Self::Put { adds: true, to, .. } => Some(&*to.path),
+            _ => None,
+        };
+        let finds_the_same = match folder {
+            Some(path) => match then.get(path).await? {
+                file @ Some(Link::File(_)) => file == now.get(path).await?,
+                _ => true,
+            },
+            None => self.apply(&mut then).await? == *found,
+        };
+        let Some(newest) = newest.filter(|_| finds_the_same) else {
+            // A re-founding may have undone all versions.
+            return Ok(finds_the_same && base.is_none());
+        };
+        let paths = SetPaths::new(found.iter().map(|(path, _)| &**path), folder);
+        if paths.are_touched(reader, untouched.0.as_ref().or(base.as_ref()), newest).await? {
+            return Ok(false);
         }
-        for (path, link) in found {
-            if then.get(path).await? != *link {
-                return Ok(false);
-            }
-        }
+        untouched.1.get_or_init(|| newest.clone());
         Ok(true)
     }
 
@@ -406,7 +416,7 @@ async fn inside(edit: &Edit, to: &EditTarget, own_name: Option<&str>) -> Result<
 #[cfg(test)]
 mod tests {
     use sectionstore_client::FolderEntry;
-    use sectionstore_client::testing::Memory;
+    use sectionstore_client::testing::{Memory, fail_each_call};
     use sectionstore_protocol::testing::Cast;
     use sectionstore_protocol::{Address, Params, codec};
 
@@ -431,6 +441,81 @@ mod tests {
             assert_eq!(change.is_foreseen(&reader, versions, &applied).await?, is_foreseen);
         }
         Ok(())
+    }
+
+    fn put(link: &Link, to: &str, adds: bool) -> CollectionChange {
+        let (link, to) = (link.clone(), to.parse().unwrap());
+        CollectionChange::Put { link, pages: UnsavedPages::default(), to, own_name: None, adds }
+    }
+
+    /// The model looks each path up in each version.
+    #[tokio::test]
+    async fn a_change_conflicts_exactly_if_a_version_since_its_base_has_touched_its_paths()
+    -> Result<()> {
+        const PATHS: [&str; 6] = ["box/a", "box/b", "box/d/e", "box/d/f", "box/\u{e9}", "other"];
+        let (memory, mut counts) = (Memory::new(1024), [0; 2]);
+        let (reader, publisher) = (memory.reader(), memory.publisher());
+        let scan = publisher.put_stream(&b"scan"[..]).await?;
+        let entry = |name: &str, link: &Link| FolderEntry { name: name.into(), link: link.clone() };
+        let inner = memory.save_folder([entry("e", &scan)]);
+        let folder = memory.save_folder([entry("a", &scan), entry("d", &inner)]);
+        for seed in 0..300 {
+            let mut dice = fastrand::Rng::with_seed(seed);
+            let change = match seed % 3 {
+                0 => put(&scan, "maps/box/a", false),
+                way => put(&folder, "maps/box", way == 1),
+            };
+            let (mut edit, mut versions) = (Edit::new(&reader, None), Vec::new());
+            edit.set("box/kept", Some(scan.clone())).await?;
+            let (base, mut last_try) = (dice.usize(..4), None);
+            for number in 0..8 {
+                let path = PATHS[dice.usize(..PATHS.len())];
+                edit.set(path, edit.get(path).await?.xor(Some(scan.clone()))).await?;
+                versions.push(memory.publish_at("maps", versions.last(), &edit, <_>::default()));
+                if number <= base || dice.u8(..3) > 0 {
+                    continue;
+                }
+                let applied = change.apply_to(&reader, Some(edit.link()), last_try.take()).await?;
+                let mut is_untouched = true;
+                for version in &versions[base..] {
+                    for (path, link) in &applied.found {
+                        is_untouched &= edit.beside(Some(version.link())).get(path).await? == *link;
+                    }
+                }
+                let ends = (Some(versions[base].head()), versions.last());
+                assert_eq!(
+                    change.is_foreseen(&reader, ends, &applied).await?,
+                    is_untouched,
+                    "{seed}"
+                );
+                counts[usize::from(is_untouched)] += 1;
+                last_try = is_untouched.then_some(applied);
+            }
+        }
+        assert!(counts.iter().all(|count| *count > 50), "{counts:?}");
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn no_failed_read_lets_a_repeated_put_undo_a_removal() {
+        for adds in [false, true] {
+            let build = async || {
+                let (memory, mut versions) = (Memory::new(1024), Vec::new());
+                for files in [1, 2, 1, 1] {
+                    let link = memory.save_repetitive(&[1, files]);
+                    versions.push(memory.save_version("maps", versions.last(), &link));
+                }
+                let change = put(&memory.save_repetitive(&[2]), "maps/0000", adds);
+                (memory.clone(), (memory.reader(), change, versions))
+            };
+            type World = (Reader, CollectionChange, Vec<CollectionVersion>);
+            let judge = async |(reader, change, versions): &World| {
+                let applied = change.apply_to(reader, Some(versions[3].link()), None).await?;
+                let ends = (Some(versions[0].head()), versions.last());
+                change.is_foreseen(reader, ends, &applied).await.inspect(|it| assert!(!it))
+            };
+            fail_each_call(build, judge, async |_| ()).await;
+        }
     }
 
     #[tokio::test]

@@ -6,6 +6,7 @@ mod publishing;
 mod rows;
 pub mod show;
 mod summary;
+mod touched;
 
 use anyhow::{Result, bail, ensure};
 use sectionstore_client::{Client, Edit, Name, Publisher, Reference, Root, spelling};

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use sectionstore_client::{
     Client, CollectionVersion, Edit, Error, GATEWAY_LAG, Grant, Link, Name, Publisher, Reference,
-    Root,
+    Root, Unread,
 };
 use sectionstore_protocol::Hash;
 use sectionstore_protocol::client::PublishError;
@@ -160,7 +160,9 @@ impl Publishing {
             if newest.as_ref().map(CollectionVersion::head) != base.head {
                 let is_foreseen =
                     change.is_foreseen(&keeping, (base.head, newest.as_ref()), &applied).await;
-                if !matches!(is_foreseen, Ok(true)) {
+                let cause = is_foreseen.as_ref().err().and_then(|it| it.downcast_ref::<Error>());
+                let is_unknown = cause.is_some_and(|it| it.unread() == Unread::Unknown);
+                if !matches!(is_foreseen, Ok(true)) && !is_unknown {
                     // Whoever runs it again has been told.
                     kept.forget();
                 }
