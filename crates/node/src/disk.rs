@@ -96,6 +96,9 @@ impl Disk {
             DiskOp::Get(address) => {
                 self.on_chunks(id, &self.readers, move |c| c.get(address).map(Done::Chunk));
             }
+            DiskOp::GetDurable(address) => {
+                self.on_chunks(id, &self.writers, move |c| c.get_durable(address).map(Done::Chunk));
+            }
             // Readers should not wait behind so many seeks.
             DiskOp::GetEach(chunks) => self.on_chunks(id, &self.writers, move |c| {
                 Ok(Done::Chunks(chunks.into_iter().map(|address| c.get(address).ok()).collect()))

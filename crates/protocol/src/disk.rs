@@ -127,7 +127,9 @@ pub enum DiskOp {
     Put { address: Address, chunk: Chunk },
     /// Reads a chunk and checks it against its address. Gives [`Done::Chunk`].
     Get(Address),
-    /// The same for several small chunks, for which no reader waits. Gives [`Done::Chunks`].
+    /// The same, and syncs its file, as a receipt or a proof will rest on it.
+    GetDurable(Address),
+    /// [`Self::Get`] for several small chunks, for which no reader waits. Gives [`Done::Chunks`].
     GetEach(Vec<Address>),
     /// The same for one, but nobody waits for it. A driver may put it off to spare the disk.
     Scrub(Address),

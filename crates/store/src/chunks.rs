@@ -8,7 +8,6 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, RwLock};
 use std::thread;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use sectionstore_os::durable::Draft;
 use sectionstore_os::{FileExt, Space, Unmapped};
@@ -100,39 +99,10 @@ impl Chunks {
         Self { dir, damaged, tmp, index, max_len, puts, syncs, unmoved, _lock: lock }
     }
 
-    /// Has the next listing in `folder` take every file for another program's, even after a restart.
-    pub(crate) fn doubt_all(folder: &Path) -> Result<(), StoreError> {
-        let index = folder.join(INDEX);
-        match File::options().write(true).open(&index).and_then(|it| it.set_modified(UNIX_EPOCH)) {
-            // Only a file's owner may set its times, and some disks give all files to root.
-            Err(error)
-                if matches!(
-                    error.kind(),
-                    io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied
-                ) =>
-            {
-                Ok(())
-            }
-            set => set.map_err(StoreError::at(&index)),
-        }
-    }
-
     /// The address and length of every chunk. It sets aside files whose length no chunk can have.
-    ///
-    /// The node writes its index after each chunk. So a file that has changed since then is another
-    /// program's work, and is synced before it counts.
     pub fn list(&self) -> Result<Vec<(Address, u32)>, StoreError> {
-        let indexed = fs::metadata(self.dir.with_file_name(INDEX)).and_then(|it| it.modified());
-        let indexed = indexed.unwrap_or(UNIX_EPOCH);
-        let durable_len = |entry: &fs::DirEntry| {
-            let file = entry.metadata()?;
-            if changed_at(&file).is_none_or(|changed| changed >= indexed) && file.len() > 0 {
-                files::sync_found(&entry.path())?;
-            }
-            Ok(file.len())
-        };
         let (mut chunks, mut unmoved) = (Vec::new(), Vec::new());
-        for (address, file_len) in files_in(&self.dir, "", durable_len)? {
+        for (address, file_len) in files_in(&self.dir, "")? {
             match self.chunk_len(file_len) {
                 Some(len) => chunks.push((address, len)),
                 // One bad file must not keep the node down. But it may be a last copy, so it is not forgotten.
@@ -147,7 +117,7 @@ impl Chunks {
     /// of a torn one is its file's.
     pub fn list_set_aside(&self) -> Result<Vec<(Address, u32)>, StoreError> {
         let len = |file_len| self.chunk_len(file_len).or(file_len.try_into().ok());
-        let mut files = files_in(&self.damaged, BAD, |entry| Ok(entry.metadata()?.len()))?;
+        let mut files = files_in(&self.damaged, BAD)?;
         files.extend(self.unmoved.lock().expect("nothing panics under it").iter());
         files.sort_by_key(|(address, _)| *address);
         files.dedup_by_key(|(address, _)| *address);
@@ -284,6 +254,13 @@ impl Chunks {
         read.inspect(|chunk| self.index.complete(address, chunk.stamp))
     }
 
+    /// The same for a receipt or a proof, which say that the copy outlasts a power cut. Another program may have put
+    /// the file here at any time, and no date tells whether one has. So it is synced every time.
+    pub fn get_durable(&self, address: Address) -> Result<Chunk, DiskError> {
+        let (chunk, path) = (self.get(address)?, self.path(address));
+        files::sync_found(&path).map(|()| chunk).map_err(fail(&path))
+    }
+
     /// Moves a chunk's file, if it is there, to those that have been set aside.
     pub fn set_aside(&self, address: Address) -> Result<(), DiskError> {
         let (path, aside) = (self.path(address), self.aside(address));
@@ -381,21 +358,9 @@ impl Chunks {
     }
 }
 
-/// When a file was last written or put here. Tools that copy keep its time of modification.
-fn changed_at(file: &fs::Metadata) -> Option<SystemTime> {
-    let Some((seconds, nanos)) = sectionstore_os::changed(file) else {
-        return file.created().ok().max(file.modified().ok());
-    };
-    UNIX_EPOCH.checked_add(Duration::new(seconds.try_into().ok()?, nanos.try_into().ok()?))
-}
-
 /// The files in `dir` that are named with an address and `suffix`, in order, and their lengths: 0 for one
 /// that the disk cannot tell.
-fn files_in(
-    dir: &Path,
-    suffix: &str,
-    len: impl Fn(&fs::DirEntry) -> io::Result<u64> + Sync,
-) -> Result<Vec<(Address, u64)>, StoreError> {
+fn files_in(dir: &Path, suffix: &str) -> Result<Vec<(Address, u64)>, StoreError> {
     let entries = Mutex::new(fs::read_dir(dir).map_err(StoreError::at(dir))?.fuse());
     let batch = || Vec::from_iter(entries.lock().expect("nothing panics here").by_ref().take(1024));
     let look = || {
@@ -404,7 +369,9 @@ fn files_in(
             let entry = entry?;
             let name = entry.file_name();
             let address = name.to_str().and_then(|name| name.strip_suffix(suffix)?.parse().ok());
-            files.extend(address.map(|it: Address| (it, len(&entry).unwrap_or(0))));
+            files.extend(
+                address.map(|it: Address| (it, entry.metadata().map_or(0, |file| file.len()))),
+            );
         }
         files.sort_unstable();
         io::Result::Ok(files)

@@ -192,10 +192,9 @@ fn unless_full(written: Result<(), StoreError>, what: &str) -> Result<(), StoreE
     written
 }
 
-/// A folder that has been moved or copied may be in the system's cache alone. Its chunks are synced when
-/// they are next [listed](Chunks::list).
+/// A folder that has been moved or copied may be in the system's cache alone. Each chunk is synced
+/// [before the node answers for it](Chunks::get_durable).
 pub(crate) fn sync_copy(dir: &Path) -> Result<(), StoreError> {
-    Chunks::doubt_all(dir)?;
     for entry in fs::read_dir(dir).map_err(StoreError::at(dir))? {
         let path = entry.map_err(StoreError::at(dir))?.path();
         // One that the node cannot open is of no use to it.

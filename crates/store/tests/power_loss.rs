@@ -515,7 +515,7 @@ fn a_chunk_that_a_killed_node_had_only_renamed_survives_once_the_next_start_has_
 }
 
 #[test]
-fn the_files_of_a_folder_that_has_just_been_moved_survive_once_they_are_listed() {
+fn the_files_of_a_folder_that_has_just_been_moved_survive_once_they_are_answered_for() {
     let cast = Cast::new(Params::default());
     let ((old, store), (address, chunk)) = (fresh(&cast), record(&cast));
     store.chunks.put(address, &chunk).unwrap();
@@ -527,7 +527,39 @@ fn the_files_of_a_folder_that_has_just_been_moved_survive_once_they_are_listed()
     );
     let moved = Store::open(&disk.path().join("node"), None).unwrap();
     assert_eq!(moved.chunks.list().unwrap().len(), 1);
+    moved.chunks.get_durable(address).unwrap();
     assert!(cut_power(&disk).1.chunks.get(address).is_ok(), "the power cut took a chunk");
+}
+
+/// A node whose owner has put a copy of its chunk back, and that has stored another chunk and restarted since.
+fn put_back(cast: &Cast) -> (TempDir, Store, Address) {
+    let ((disk, store), (address, chunk)) = (fresh(cast), record(cast));
+    store.chunks.put(address, &chunk).unwrap();
+    let file = disk.path().join(format!("node/chunks/{address}"));
+    let bytes = fs::read(&file).unwrap();
+    fs::remove_file(&file).unwrap();
+    fs::write(&file, bytes).unwrap();
+    let other = Address::of_chunk(b"other");
+    let stamp = cast.grant().stamp(&cast.network, other);
+    store.chunks.put(other, &Chunk { stamp, bytes: "other".into() }).unwrap();
+    drop(store);
+    let store = Store::open(&disk.path().join("node"), None).unwrap();
+    assert_eq!(store.chunks.list().unwrap().len(), 2);
+    (disk, store, address)
+}
+
+#[test]
+fn a_file_that_its_owner_has_put_back_survives_once_it_is_answered_for() {
+    let (disk, store, address) = put_back(&Cast::new(Params::default()));
+    assert!(cut_power(&disk).1.chunks.get(address).is_err(), "nothing has synced it yet");
+    store.chunks.get_durable(address).unwrap();
+    assert!(cut_power(&disk).1.chunks.get(address).is_ok(), "the power cut took a chunk");
+}
+
+#[test]
+fn a_file_whose_sync_fails_is_not_answered_for() {
+    let (_disk, store, address) = put_back(&Cast::new(Params::default()));
+    assert!(losing_sync(0, || store.chunks.get_durable(address)).unwrap().is_err());
 }
 
 #[test]

@@ -26,6 +26,10 @@ pub struct Disk {
     used_bytes: u64,
     /// A chunk that would pass this is refused, whatever the node believes its capacity to be.
     pub(crate) room_bytes: u64,
+    /// Whether every store fails, although there is room.
+    pub(crate) fails_stores: bool,
+    /// The chunks whose files can never be replaced.
+    pub(crate) blocked: BTreeSet<Address>,
 }
 
 #[derive(Clone, Debug)]
@@ -76,6 +80,8 @@ impl Disk {
             lost: BTreeMap::new(),
             used_bytes: 0,
             room_bytes: u64::MAX,
+            fails_stores: false,
+            blocked: BTreeSet::new(),
         }
     }
 
@@ -191,7 +197,7 @@ impl Disk {
                 return Ok(Done::Voucher(Box::new((**voucher).clone())));
             }
             DiskOp::Put { address, chunk } => self.put(address, chunk)?,
-            DiskOp::Get(address) | DiskOp::Scrub(address) => {
+            DiskOp::Get(address) | DiskOp::GetDurable(address) | DiskOp::Scrub(address) => {
                 return self.get(&address).cloned().map(Done::Chunk);
             }
             DiskOp::GetEach(chunks) => {
@@ -275,6 +281,9 @@ impl Disk {
     }
 
     fn put(&mut self, address: Address, chunk: Chunk) -> Result<(), DiskError> {
+        if self.fails_stores || self.blocked.contains(&address) {
+            return Err(DiskError::Failed);
+        }
         let bytes = footprint(chunk.bytes.len() as u32);
         // A file that is set aside and reads well is taken back, which needs no room.
         let reads_well = |file: &mut File| file.has_bad_stamp || file.read().is_ok();

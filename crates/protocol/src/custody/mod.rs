@@ -413,7 +413,7 @@ impl Custody {
             _ => {}
         }
         if let Some(repair) = &mut self.repair {
-            repair.handle_disk(cx, &job, &result);
+            let refused = repair.handle_disk(cx, &self.storage, &job, &result);
             if let (Some(leave), Work::Store(_), Ok(_)) =
                 (&mut self.release.leave, &job.work, &result)
             {
@@ -421,6 +421,9 @@ impl Custody {
             }
             if self.storage.damaged > damaged {
                 repair.found_damage(cx.now, &self.storage);
+            }
+            if let Some(Refused { holder, chunk }) = refused {
+                self.complain(cx, holder, chunk);
             }
         }
         match (&job.purpose, result) {

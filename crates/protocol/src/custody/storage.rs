@@ -9,7 +9,11 @@
 //! read again now and then. If that succeeds, the chunk is written afresh and counts again.
 //! If only its stamp is damaged it stays aside, as no other node would take it. But readers get it.
 //!
-//! An error from the disk may be the file's or the whole disk's. A read of another chunk tells which.
+//! An error in a read may be the file's or the whole disk's. A read of another chunk tells which.
+//!
+//! A store fails in one of three ways. The disk is *full*, and only that deletes copies. Or the chunk's old file is
+//! *blocked*: it can be neither moved nor replaced, so that chunk alone is passed over for a while. Or else the disk
+//! is *failing*.
 
 mod purge;
 mod undeleted;
@@ -36,6 +40,8 @@ use crate::{Address, Hash, Time};
 /// The rest before each pass over the copies that are set aside. It starts short, as many errors
 /// pass at once, and doubles, as a failing read is hard on a disk.
 const SALVAGE_REST: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(600));
+/// The rest before a chunk is fetched again whose file could not be replaced. Each try costs a whole transfer.
+const BLOCKED_REST: (Duration, Duration) = (Duration::from_secs(30), Duration::from_secs(6 * 3600));
 
 /// What to do with a chunk.
 #[derive(Clone, Debug)]
@@ -78,6 +84,14 @@ pub enum Purpose {
     Scrub,
     HandOver,
     Nobody,
+}
+
+impl Purpose {
+    /// Whether the asker may give up a copy of its own on the strength of the answer.
+    fn needs_sync(&self) -> bool {
+        use RequestKind::{Keep, Proof, Receipt};
+        matches!(self, Self::Answer(Question { asks: Receipt { .. } | Proof(_) | Keep(..), .. }))
+    }
 }
 
 /// A request that waits for the disk.
@@ -140,6 +154,8 @@ struct SetAside {
     legible: BTreeSet<Address>,
     /// Those whose last salvage has failed although the disk worked.
     bad: BTreeSet<Address>,
+    /// Those that stores have failed to replace: how many, and until when no other is tried.
+    blocked: BTreeMap<Address, (u32, Time)>,
     /// The room that they take up.
     bytes: u64,
     /// The last that this pass has tried.
@@ -160,6 +176,7 @@ impl SetAside {
     fn remove(&mut self, address: &Address) -> Option<u32> {
         self.legible.remove(address);
         self.bad.remove(address);
+        self.blocked.remove(address);
         self.lens.remove(address).inspect(|len| self.bytes -= footprint(*len))
     }
 
@@ -177,6 +194,11 @@ impl SetAside {
         } else {
             self.bad.remove(&address);
         }
+    }
+
+    fn block(&mut self, now: Time, address: Address) {
+        let (tries, until) = self.blocked.entry(address).or_default();
+        (*tries, *until) = (tries.saturating_add(1), now + back_off(BLOCKED_REST, *tries));
     }
 
     fn due_at(&self) -> Option<Time> {
@@ -199,8 +221,10 @@ pub struct Storage {
     pub absence: Absence,
     pub bringers: Bringers,
     quotas: Quotas,
-    /// Whether the last store failed, and no room has been made since.
+    /// Whether the last store lacked room, and none has been made since.
     stuck: bool,
+    /// Whether the last store has failed for neither lack of room nor a blocked file.
+    is_failing: bool,
     /// Whether the disk is full of copies that too few adults ahead of the node prove.
     pub lacks_proofs: bool,
     /// Whether the disk was last measured to have room for a chunk. Other files may have filled it before this start.
@@ -239,6 +263,16 @@ impl Storage {
     /// Whether a copy is set aside whose bytes are sound. One that fails is not read for every reader.
     pub fn is_legible_aside(&self, address: &Address) -> bool {
         self.aside.legible.contains(address)
+    }
+
+    /// Whether a store of the chunk has lately failed to replace its file.
+    pub fn is_blocked(&self, now: Time, address: &Address) -> bool {
+        self.aside.blocked.get(address).is_some_and(|(_, until)| now < *until)
+    }
+
+    /// Whether the disk has failed its last store of a new file, although it had room.
+    pub fn is_failing(&self) -> bool {
+        self.is_failing
     }
 
     /// Whether a copy has vanished, or is set aside for a fault in its own file, and not only because the disk
@@ -346,7 +380,7 @@ impl Storage {
     /// Whether others should stand in for the chunks that this node lacks.
     pub fn is_full(&self) -> bool {
         let is_overloaded = self.capacity.is_some_and(|capacity| self.load.needed > capacity);
-        self.stuck || is_overloaded && self.load.cannot_shrink
+        self.stuck || self.is_failing || is_overloaded && self.load.cannot_shrink
     }
 
     /// Whether a chunk that it should have has not fitted, and no room has been made since.
@@ -437,6 +471,7 @@ impl Storage {
         match (&job.work, &result) {
             (Work::Store(chunk), Ok(_)) => {
                 self.stuck &= self.catalog.holds(&address);
+                self.is_failing = false;
                 self.aside.remove(&address);
                 self.undeleted.remove(cx.now, &address);
                 self.load.add(footprint(chunk.bytes.len() as u32));
@@ -446,7 +481,11 @@ impl Storage {
                     self.purge(vec![address]);
                 }
             }
-            (Work::Store(_), Err(_)) => self.stuck = true,
+            (Work::Store(_), Err(DiskError::Full)) => self.stuck = true,
+            (Work::Store(_), Err(_)) if self.aside.lens.contains_key(&address) => {
+                self.aside.block(cx.now, address);
+            }
+            (Work::Store(_), Err(_)) => self.is_failing = true,
             (Work::Delete(_), Ok(_)) => {
                 self.stuck = false;
                 self.undeleted.remove(cx.now, &address);
@@ -520,6 +559,7 @@ impl Storage {
             let job = self.waiting.remove(at).expect("it was just found");
             let op = match &job.work {
                 Work::Check if matches!(job.purpose, Purpose::Scrub) => DiskOp::Scrub(address),
+                Work::Check if job.purpose.needs_sync() => DiskOp::GetDurable(address),
                 Work::Load | Work::Check | Work::Probe(_) => DiskOp::Get(address),
                 Work::Cut(range) => DiskOp::GetSlice { address, range: range.clone() },
                 Work::Measure => DiskOp::Free,

@@ -215,7 +215,7 @@ impl Handoff {
             {
                 (asked, question) = (section.closest(&chunk, usize::MAX), Question::Misses);
             }
-            for (_, key) in asked.into_iter().filter(|(adult, _)| *adult != cx.address) {
+            for (_, key) in asked.into_iter().filter(|(_, key)| *key != cx.key.public()) {
                 questions.entry((key, question)).or_insert((tip, Vec::new())).1.push(chunk);
             }
         }

@@ -79,7 +79,9 @@ impl Peers {
         count: usize,
     ) -> Option<(Tip, Vec<(Address, PublicKey)>)> {
         let section = self.section(cx, chunk)?;
-        let ahead = section.closest(chunk, count).into_iter().take_while(|it| it.0 != cx.address);
+        // Another node may have this one's address by now.
+        let own = cx.key.public();
+        let ahead = section.closest(chunk, count).into_iter().take_while(|(_, key)| *key != own);
         Some((section.tip(), ahead.collect()))
     }
 

@@ -107,6 +107,16 @@ impl ChunkFetch {
     }
 }
 
+/// How the store of a fetched chunk has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StoreEnd {
+    Durable,
+    /// That says nothing of other chunks.
+    FileBlocked,
+    /// It is full or failing.
+    DiskRefused,
+}
+
 /// How a neighbour has done as a source.
 #[derive(Clone, Copy, Debug, Default)]
 struct Source {
@@ -221,6 +231,7 @@ impl Fetcher {
     /// owed unless it takes `spares` now.
     pub fn plan(
         &mut self,
+        now: Time,
         storage: &mut Storage,
         neighbours: &Neighbours,
         spares: bool,
@@ -228,7 +239,7 @@ impl Fetcher {
     ) {
         let (sound, answering) =
             (neighbours.flags(Neighbour::copies_count), neighbours.flags(Neighbour::answers));
-        // A leaver's copies do not count, but it is a good source, and may be the only one that sends.
+        // A leaver is a good source, and may be the only one. Leavers' copies count as one if there is no other.
         let willing = neighbours.flags(Neighbour::serves);
         let (wants, room) = (neighbours.wants(), storage.room());
         let can_wait = neighbours.can_wait();
@@ -239,7 +250,8 @@ impl Fetcher {
         (self.shortfall, self.takes_spares) = (Shortfall::default(), spares);
         for (chunk, known) in storage.catalog.missing() {
             let Some(rank) = wants(chunk, known) else { continue };
-            let (spare, copies) = (rank >= HOLDERS, copies_in(&known.claims.among(&sound)));
+            let (spare, servers) = (rank >= HOLDERS, known.claims.among(&willing));
+            let copies = copies_in(&known.claims.among(&sound)).max(copies_in(&servers).min(1));
             let room = if spare { room.for_spares() } else { room.free() };
             let fits = footprint(self.len(known) as u32) <= room;
             let passing = neighbours.is_passing(chunk, known, rank);
@@ -251,7 +263,7 @@ impl Fetcher {
             }
             self.shortfall.wanted += 1;
             self.shortfall.short += u64::from(usize::from(copies) < HOLDERS);
-            let sources = known.claims.among(if copies > 0 { &willing } else { &answering });
+            let sources = if copies > 0 { servers } else { known.claims.among(&answering) };
             let are_few = usize::from(copies) < RECEIPTS;
             let is_unbacked = sources.count() < RECEIPTS
                 && sources.without(&self.stalled).is_empty()
@@ -268,7 +280,10 @@ impl Fetcher {
                 self.shortfall.lacks_room |= copies > 0;
                 self.shortfall.lacks_room_to_grow |=
                     copies > 0 && neighbours.is_growing_into(chunk);
-            } else if !under_way.contains(chunk) && !self.storing.contains(chunk) {
+            } else if !under_way.contains(chunk)
+                && !self.storing.contains(chunk)
+                && !storage.is_blocked(now, chunk)
+            {
                 let passing = passing || !neighbours.is_adult() && neighbours.is_unsettled(chunk);
                 let (as_holder, spare) = (!spare, spare || passing || can_wait(chunk, known));
                 let gives_way = !as_holder && neighbours.share().rank_abroad(chunk).is_none();
@@ -716,15 +731,22 @@ impl Fetcher {
     }
 
     /// The disk has ended a store that [`Self::handle_reply`] gave it.
-    pub fn stored(&mut self, now: Time, chunk: &Address, durable: bool, is_adult: bool) {
+    pub fn stored(&mut self, now: Time, chunk: &Address, ended: StoreEnd, is_adult: bool) {
         self.storing.remove(chunk);
-        if durable {
-            self.pauses = 0;
-        } else if self.paused_until.is_none() {
-            self.arrived.clear();
-            self.pauses = LONGEST_DISK_REST.min(self.pauses + 1);
-            self.paused_until = Some(now + DISK_REST * if is_adult { 1 } else { self.pauses });
+        match ended {
+            StoreEnd::Durable => self.pauses = 0,
+            StoreEnd::DiskRefused if self.paused_until.is_none() => {
+                self.arrived.clear();
+                self.pauses = LONGEST_DISK_REST.min(self.pauses + 1);
+                self.paused_until = Some(now + DISK_REST * if is_adult { 1 } else { self.pauses });
+            }
+            StoreEnd::DiskRefused | StoreEnd::FileBlocked => {}
         }
+    }
+
+    /// Whether the disk has refused a store again after a pause.
+    pub fn has_paused_in_vain(&self) -> bool {
+        self.pauses > 1
     }
 }
 

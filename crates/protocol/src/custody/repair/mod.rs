@@ -33,7 +33,7 @@ use std::time::Duration;
 use anti_entropy::AntiEntropy;
 use census::Census;
 use examine::Examiner;
-use fetch::{Fetcher, Shortfall};
+use fetch::{Fetcher, Shortfall, StoreEnd};
 use offer::{Checked, Offers};
 use reconciliation::{Reconciliations, ReplyEffect};
 use resize::Resizer;
@@ -264,7 +264,7 @@ impl Repair {
         let spares = self.rejoin_grace.or(self.spare_delay).is_none()
             && !self.neighbours.is_leaving()
             && !self.census.is_outage(cx.now);
-        self.fetcher.plan(storage, &self.neighbours, spares, &mut self.nonces.rng());
+        self.fetcher.plan(cx.now, storage, &self.neighbours, spares, &mut self.nonces.rng());
         self.search.update(cx.now, self.shortfall().in_doubt, self.neighbours.transfer_time());
     }
 
@@ -354,19 +354,37 @@ impl Repair {
         }
     }
 
-    /// Work on the disk has ended.
-    pub fn handle_disk(&mut self, cx: &mut Context, job: &Job, result: &DiskResult) {
+    /// Work on the disk has ended. A holder whose disk keeps failing names itself, so that the elders test it as
+    /// they would any holder that does not store, and give its place to the next.
+    pub fn handle_disk(
+        &mut self,
+        cx: &mut Context,
+        storage: &Storage,
+        job: &Job,
+        result: &DiskResult,
+    ) -> Option<Refused> {
         let (now, address) = (cx.now, job.address);
         match (&job.purpose, &job.work, result) {
             (Purpose::Answer(_), Work::Store(_), Ok(_)) => {
                 self.offers.stored(now, address, true);
                 self.set_dirty(now);
             }
-            (Purpose::Fetch, ..) => self.fetched(now, address, result.is_ok()),
+            (Purpose::Fetch, _, Ok(_)) => self.fetched(now, address, StoreEnd::Durable),
+            (Purpose::Fetch, ..) if storage.is_blocked(now, &address) => {
+                self.fetched(now, address, StoreEnd::FileBlocked);
+            }
+            (Purpose::Fetch, ..) => {
+                self.fetched(now, address, StoreEnd::DiskRefused);
+                let is_holder = cx.section.holders(&address).iter().any(|it| it.0 == cx.address);
+                let steps_down =
+                    is_holder && storage.is_failing() && self.fetcher.has_paused_in_vain();
+                return steps_down.then_some(Refused { holder: cx.address, chunk: address });
+            }
             (Purpose::Scrub, ..) => self.scrubber.finished(),
             (Purpose::Nobody, ..) => self.set_dirty(now),
             _ => {}
         }
+        None
     }
 
     /// A copy is damaged or gone. While it was here, nothing made the node ask who else has one.
@@ -376,8 +394,9 @@ impl Repair {
     }
 
     /// The disk has stored a fetched chunk, or failed to.
-    fn fetched(&mut self, now: Time, chunk: Address, durable: bool) {
-        self.fetcher.stored(now, &chunk, durable, self.neighbours.is_adult());
+    fn fetched(&mut self, now: Time, chunk: Address, ended: StoreEnd) {
+        self.fetcher.stored(now, &chunk, ended, self.neighbours.is_adult());
+        let durable = ended == StoreEnd::Durable;
         if durable && self.neighbours.is_adult() {
             self.offers.stored(now, chunk, false);
         } else if durable {
