@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use crate::history::{Intent, MemberRequest, Role, Section};
 use crate::io::back_off;
+use crate::network::HOLDERS;
 use crate::{Address, Name, Time};
 
 /// How many times one address is admitted without a wait, and then the first and the longest wait.
@@ -29,7 +30,7 @@ type Backoffs = (Duration, Duration);
 
 #[derive(Debug)]
 pub struct Throttles {
-    pub admissions: Throttle,
+    admissions: Throttle,
     promotions: Throttle,
     /// A leaky bucket for each name: the time by which its versions so far would have been
     /// published, at its [steady rate](version_rate).
@@ -47,6 +48,14 @@ impl Throttles {
         section.departures.iter().for_each(|gone| admissions.record(now, gone.address));
         section.demoted().for_each(|address| promotions.record(now, *address));
         Self { admissions, promotions, versions: BTreeMap::new(), growth: BTreeMap::new() }
+    }
+
+    /// Whether to admit `address` now. A section that lacks holders takes no writes, and cannot be choosy.
+    pub fn allow_join(&self, now: Time, section: &Section, address: &Address) -> bool {
+        let shortest = |(_, last): &(u32, Time)| now - *last >= self.admissions.waits.0;
+        self.admissions.allows(now, address)
+            || section.adults().count() < HOLDERS
+                && self.admissions.seen.get(address).is_some_and(shortest)
     }
 
     /// Whether to take up a version of `name` now.
@@ -102,7 +111,7 @@ fn version_rate(section: &Section, name: &Name) -> (u32, Duration) {
 
 /// Makes an address wait longer each time that something happens to it.
 #[derive(Debug)]
-pub struct Throttle {
+struct Throttle {
     free: u32,
     waits: Backoffs,
     /// How often, and when last.
@@ -121,7 +130,7 @@ impl Throttle {
         self.seen.insert(address, (times.saturating_add(1), now));
     }
 
-    pub fn allows(&self, now: Time, address: &Address) -> bool {
+    fn allows(&self, now: Time, address: &Address) -> bool {
         let Some((times, last)) = self.seen.get(address) else { return true };
         times
             .checked_sub(self.free + 1)
