@@ -258,6 +258,9 @@ impl Client {
 
     /// Shows the nodes `grant` with its [classed reads](ChunkSource::read_as), so that those for people may borrow from
     /// their allowances. It may be one that writes nothing. A connection keeps the first that it has shown.
+    ///
+    /// Its reads without a class then borrow too. They are for versions, registers and takedowns, without which
+    /// the archive cannot be run.
     pub fn show_grant(&self, grant: Grant) -> Result<(), Error> {
         if !grant.is_genuine(&self.network) {
             return Err(Error::ForeignGrant);
@@ -758,7 +761,12 @@ impl ChunkSource for Client {
         range: Option<Range<u32>>,
         len: u32,
     ) -> BoxFuture<'_, Result<Bytes, Error>> {
-        Box::pin(self.read_chunk(None, address, range, len))
+        Box::pin(self.read_chunk(
+            self.reading.is_set().then_some(Class::Person),
+            address,
+            range,
+            len,
+        ))
     }
 
     fn read_as(

@@ -54,6 +54,11 @@ impl Reading {
         *lock(&self.0) = Some(Passes { grant, signed: BTreeMap::new() });
     }
 
+    /// Whether there is one.
+    pub fn is_set(&self) -> bool {
+        lock(&self.0).is_some()
+    }
+
     /// Puts the pass for our `key` in `call` if that is a classed read, and says whether it has.
     pub(crate) fn attach(&self, network: &Network, key: PublicKey, call: &mut Call) -> bool {
         let Request::ReadAs(read) = &mut call.request else { return false };

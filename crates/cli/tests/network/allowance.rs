@@ -306,6 +306,9 @@ fn people_borrow_by_a_grant_that_writes_nothing_until_it_is_revoked_and_get_wait
     for _ in 0..10 {
         assert_eq!(read(&gateway, Class::Person)?.len() as u64, MIB);
     }
+    // As for a version, a register or a takedown.
+    let unclassed = |client: &Client| runtime.block_on(client.read(chunk, None, 1 << 20));
+    assert_eq!(unclassed(&gateway)?.len() as u64, MIB);
     wait_until("the gateway's figures", || {
         exhaust(&gateway, Class::Bulk);
         let left = gateway.traffic_left();

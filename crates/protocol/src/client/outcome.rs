@@ -55,7 +55,7 @@ pub enum ReadError {
     /// Nodes that have the chunk have refused it for their allowances, and none has given it.
     #[error("the chunk's keepers have no traffic left for this read: try again in {} s", wait.as_secs())]
     Allowance {
-        /// When most of them will have more.
+        /// When the first of them will have more, as one is enough.
         wait: Duration,
     },
 }

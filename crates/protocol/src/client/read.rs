@@ -139,10 +139,8 @@ impl Read {
 
     /// Why there are no bytes.
     fn cause(&self, cx: &Cx) -> ReadError {
-        let mut renewals = Vec::from_iter(self.short.values());
-        renewals.sort_unstable();
-        match renewals.get(renewals.len().saturating_sub(1) / 2) {
-            Some(renews) => ReadError::Allowance { wait: **renews - cx.shared.now.min(**renews) },
+        match self.short.values().min() {
+            Some(renews) => ReadError::Allowance { wait: *renews - cx.shared.now.min(*renews) },
             None => ReadError::Unavailable,
         }
     }

@@ -346,3 +346,15 @@ fn a_write_does_not_wait_for_holders_whose_share_the_gateway_has_read() {
         assert!(time < secs(10), "the write has taken {time:?} with {short} such holders");
     }
 }
+
+#[test]
+fn a_refused_read_waits_for_the_first_keeper_that_has_more_and_not_for_most() {
+    let mut world = World::grown(heavy(Setup::new(0).one_section(4)), 6);
+    let chunks = world.stock(20, CHUNK);
+    for (number, node) in world.nodes().into_iter().enumerate() {
+        world.set_allowance(node, LIMIT, if number < 4 { LIMIT / 5 * 4 } else { 0 });
+    }
+    let gateway = Gateway { host: world.add_client_in(100), chunks };
+    let wait = gateway.exhaust(&mut world, Class::Bulk);
+    assert!(wait <= 3600, "{wait}");
+}
