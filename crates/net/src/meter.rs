@@ -18,6 +18,8 @@ const READ_EVERY: u64 = 1 << 20;
 const READ_WITHIN: Duration = Duration::from_millis(250);
 /// What a handshake that comes to no connection is taken to cost each way, with its repeated packets.
 pub(crate) const HANDSHAKE_BYTES: [u64; 2] = [5_000; 2];
+/// What a TCP connection with one request and the headers of its answer is taken to cost.
+const VISIT_BYTES: u64 = 1_000;
 /// What staying in touch with one relay costs each second, outside any connection. Two were measured
 /// at 530 together, and we do not know how that is divided.
 pub(crate) const RELAY_BYTES: u64 = 600;
@@ -163,6 +165,17 @@ impl Meter {
                 allowance.answer(source, answer);
             }
         });
+    }
+
+    /// Counts a stranger's visit over TCP as it would a call, and says whether an `answer` of so many bytes may be sent.
+    pub fn admit_visit(&self, source: Source, answer: u64) -> bool {
+        let is_admitted = self.look(|it| it.is_open() && !it.allowance.shuts_out(source));
+        if !self.ignores(source) {
+            let bytes = VISIT_BYTES + if is_admitted { answer } else { 0 };
+            self.served(source, bytes, None, false);
+            self.count(Some(source), bytes);
+        }
+        is_admitted
     }
 
     pub(crate) fn ignores(&self, source: Source) -> bool {

@@ -20,8 +20,8 @@ pub struct Config {
     pub notes: Option<PathBuf>,
     /// Names other nodes to ask, for one whose own have all gone. It is remembered.
     pub ticket: Option<Ticket>,
-    /// For a stable contact: is kept at what it should answer, encoded, with the path.
-    pub directions: Option<watch::Sender<(String, Vec<u8>)>>,
+    /// For a stable contact: is kept at what it should answer. That is nothing while the node is off the network.
+    pub directions: Option<watch::Sender<Option<Signpost>>>,
     /// Where it listens; `[::]` means IPv4 as well. Port 0 means the port that it had last time,
     /// or any other if that is taken. None means port 0 on every interface, or on loopback if that
     /// is where all of its ticket's peers are.
@@ -58,4 +58,15 @@ impl Config {
         ];
         all.into_iter().filter_map(|(limit, given)| Some((limit, given?)))
     }
+}
+
+/// What a stable contact answers over TCP.
+#[derive(Clone, Debug)]
+pub struct Signpost {
+    /// Where it is asked for.
+    pub path: String,
+    /// The directions, encoded.
+    pub answer: Vec<u8>,
+    /// Each visit counts against the node's allowance.
+    pub meter: sectionstore_net::Meter,
 }

@@ -25,6 +25,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 use tracing::{error, info, warn};
 
 use crate::capacity::Ceiling;
+use crate::config::Signpost;
 use crate::controls::Controls;
 use crate::disk::{Disk, blocking};
 use crate::errands::Runner;
@@ -62,7 +63,7 @@ pub struct Driver<T> {
     notices: watch::Receiver<Notices>,
     /// The questions to stable contacts that are under way.
     asking: JoinSet<Directions>,
-    directions: Option<watch::Sender<(String, Vec<u8>)>>,
+    directions: Option<(String, watch::Sender<Option<Signpost>>)>,
     disk: Disk,
     ceiling: Ceiling,
     errands: Runner,
@@ -121,9 +122,7 @@ impl<T: Tap> Driver<T> {
         if is_first_start {
             transport.seek_checkpoint(identity.invite.ticket.peers.clone()).await;
         }
-        if let Some(directions) = &config.directions {
-            directions.send_modify(|(path, _)| *path = Directions::path(&network));
-        }
+        let directions = config.directions.clone().map(|it| (Directions::path(&network), it));
         let address = identity.invite.invitation().address(&network);
         let reach = reach(&transport, &config.advertise, &first_peers);
         info!(%address, sockets = ?reach.sockets, chunks = chunks.len(), "starting");
@@ -161,7 +160,7 @@ impl<T: Tap> Driver<T> {
             address,
             notices: transport.notices(),
             asking: JoinSet::new(),
-            directions: config.directions.clone(),
+            directions,
             transport,
             disk: Disk::new(store.journal, store.chunks),
             ceiling: Ceiling::default(),
@@ -201,6 +200,7 @@ impl<T: Tap> Driver<T> {
         self.port_check = std::mem::take(port_check);
         let publisher = tokio::spawn(status::publish(dir, self.status.subscribe()));
         let outcome = self.drive().await;
+        self.directions.iter().for_each(|(_, directions)| _ = directions.send_replace(None));
         self.transport.read_meter();
         self.follow_stall();
         let has_left =
@@ -437,8 +437,9 @@ impl<T: Tap> Driver<T> {
         }
         self.follow_reach();
         self.follow_port();
-        if let Some(directions) = &self.directions {
-            directions.send_modify(|(_, answer)| *answer = codec::encode(&self.node.directions()));
+        if let Some((path, directions)) = &self.directions {
+            let (path, answer) = (path.clone(), codec::encode(&self.node.directions()));
+            directions.send_replace(Some(Signpost { path, answer, meter: self.meter.clone() }));
         }
         let health = self.node.health();
         if health != self.status.borrow().health {
@@ -538,6 +539,9 @@ impl<T: Tap> Driver<T> {
         check.follow(sockets.clone(), self.transport.stats().strangers);
         check.members.follow(&sockets, || self.node.knockers(), &self.errands.errands);
         let is_closed = check.is_closed() || check.members.is_closed(&sockets);
+        if check.members.has_got_through(&sockets) != self.status.borrow().has_answered_knock {
+            self.report(|status| status.has_answered_knock ^= true);
+        }
         if is_closed != self.status.borrow().is_port_closed {
             warn!(is_closed, "the node's port has closed to new callers, or opened again");
             self.report(|status| status.is_port_closed = is_closed);

@@ -1,7 +1,7 @@
 //! Members knock at each other's ports, as a node's own knock may not get to the router or firewall that stops strangers.
 //!
-//! Only a knock that gets no answer says anything. A router may let a member through because the node has just
-//! sent packets to its address, and still stop everyone else.
+//! An answered knock says as much as a member's call, and no more. A router may let a member through because the node
+//! has just sent packets to its address, and still stop everyone else.
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, SocketAddr};
@@ -91,12 +91,14 @@ pub struct MembersKnocks {
     turn: usize,
     /// In a row, and since the last call from a stranger.
     failures: BTreeMap<SocketAddr, u32>,
+    /// The last at which a knock was answered.
+    answered: Option<SocketAddr>,
 }
 
 impl MembersKnocks {
     /// A stranger has got through, so there is nothing to ask for a while.
     pub fn clear(&mut self) {
-        *self = Self { turn: self.turn, ..Self::default() };
+        *self = Self { turn: self.turn, answered: self.answered, ..Self::default() };
     }
 
     /// Keeps asking the `knockers` about the node's `sockets`.
@@ -115,7 +117,8 @@ impl MembersKnocks {
         }
         let (knockers, errands) = (knockers(), errands.clone());
         let Some(next) = (self.turn / ASKS_OF_ONE).checked_rem(knockers.len()) else { return };
-        let is_in_doubt = self.failures.values().any(|failures| *failures < FAILURES);
+        let is_in_doubt =
+            self.turn == 0 || self.failures.values().any(|failures| *failures < FAILURES);
         let (member, rest) =
             (knockers[next].clone(), if is_in_doubt { HURRIED_REST } else { REST });
         self.asking.spawn(async move {
@@ -132,11 +135,17 @@ impl MembersKnocks {
             && sockets.iter().filter(|socket| is_public(socket.ip())).all(is_closed)
     }
 
+    /// Whether a member's knock has ever got through to one of the node's `sockets`.
+    pub fn has_got_through(&self, sockets: &[SocketAddr]) -> bool {
+        self.answered.is_some_and(|socket| sockets.contains(&socket))
+    }
+
     fn count(&mut self, response: Option<Response>) {
         self.turn += 1;
         match response {
             Some(Response::Knocked { socket, is_answered: true }) => {
                 self.failures.remove(&socket);
+                self.answered = Some(socket);
                 return;
             }
             Some(Response::Knocked { socket, .. }) => {
@@ -175,6 +184,17 @@ mod tests {
         assert_eq!(knocks.turn / ASKS_OF_ONE, 13, "each failure passes the turn on");
         knocks.clear();
         assert!(!knocks.is_closed(&[socket]));
+    }
+
+    #[test]
+    fn an_answered_knock_counts_for_as_long_as_the_node_names_that_socket() {
+        let (mut knocks, socket) = (MembersKnocks::default(), "192.0.2.1:7000".parse().unwrap());
+        count(&mut knocks, socket, &[false]);
+        assert!(!knocks.has_got_through(&[socket]));
+        count(&mut knocks, socket, &[true]);
+        knocks.clear();
+        assert!(knocks.has_got_through(&[socket]));
+        assert!(!knocks.has_got_through(&["192.0.2.2:7000".parse().unwrap()]));
     }
 
     #[test]

@@ -24,7 +24,7 @@ mod sockets;
 mod status;
 mod tap;
 
-pub use config::Config;
+pub use config::{Config, Signpost};
 pub use controls::{
     Limit, UNLIMITED, allow_updates, ask_to_leave, is_asked_to_leave, is_paused, set_capacity,
     set_paused, take_back_leave, updates_allowed,

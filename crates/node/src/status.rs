@@ -62,6 +62,8 @@ pub struct Status {
     pub is_before_1970: bool,
     /// Whether new callers seem not to get through to its sockets.
     pub is_port_closed: bool,
+    /// Whether a member's knock has got through. Nobody need dial a node that has dialled all others first.
+    pub has_answered_knock: bool,
     /// Whether it hears from those that it needs.
     pub health: Health,
     /// While it has a seat: why it does not vote, or why its votes decide nothing.

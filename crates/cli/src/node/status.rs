@@ -200,7 +200,8 @@ fn of_seat(status: &Status) -> Option<NodeProblem> {
 }
 
 fn is_reachable(status: &Status) -> bool {
-    status.relay.is_some() || status.net.accepted > 0 && !status.is_port_closed
+    let has_been_reached = status.net.accepted > 0 || status.has_answered_knock;
+    status.relay.is_some() || has_been_reached && !status.is_port_closed
 }
 
 fn of_reach(status: &Status) -> Option<NodeProblem> {

@@ -16,6 +16,7 @@ mod checker;
 // Only Linux gives loopback more than one address.
 #[cfg(target_os = "linux")]
 mod connections;
+mod contacts;
 mod crafted;
 mod deny;
 mod desk;
