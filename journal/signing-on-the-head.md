@@ -81,7 +81,7 @@ The builder took these three for limits. An independent test found that each arg
 No flag is needed: `announce` in a whole copy of an offline folder is killed, and the folder's next revocation is announced without its key.
 
 No choice of numbers mends that. Let two offline folders sign A1, A2 and B1, B2. A2 must outrank the last seal of A1, which must outrank B2, and the same holds with A and B swapped. That is a circle.
-But a seal needs a quorum anyway. So under a later protocol, nodes could take one only with the first section's proof that it has adopted it next, and a killed one would be void. That is left to try.
+But a seal needs a quorum anyway. So under a later protocol, nodes could take one only with the first section's proof that it has adopted it next, and a killed one would be void. That [passes in the model](notices-with-proofs.md), and is not built.
 
 **An offline root key, and a copy of it without the note.** A change of key or a purge outranks all lower ranks, even if its command was killed. To outrank those, each offline signature would have to raise the count of purges.
 Then a backup's dropped `contacts` would outrank an offline change of key, or tie with it, and so bring a stolen key back. That is a trade-off between two rules, and no proof. The steward's series has no such fault before the seals, as its online step is below its offline ones.

@@ -3,6 +3,7 @@
 //! Each model can be given a flaw, and its tests check both that the sound rules hold in every
 //! reachable state and that each flaw is found. See `README.md` for what is left out.
 
+pub mod chained_notices;
 pub mod collector;
 pub mod confirmation;
 pub mod deletion;

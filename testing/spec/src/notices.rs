@@ -112,6 +112,8 @@ pub struct Rules {
     pub seals: u8,
     /// Whether a takedown takes a major step even if it has looked at the network, as in 0.5.0.
     pub strides: bool,
+    /// Whether a seal counts only once the quorum has adopted it right after the notice that it seals. That is not built.
+    pub proves_seals: bool,
     /// The most commands.
     pub commands: u8,
     /// Which steps may happen.
@@ -181,6 +183,9 @@ impl Rules {
                     world.reported |= bit;
                 } else {
                     world.store(folder, own.above(Size::Seal)?);
+                    // One that is not adopted at once never counts, and its folder drops it. That is a kill before this step.
+                    world.head =
+                        if self.proves_seals { world.folders[folder].0 } else { world.head };
                     world.running = Some((folder, seals + 1));
                 }
             }
@@ -245,7 +250,8 @@ mod tests {
     use super::*;
     use crate::check::{counterexample, exhaustively};
 
-    const TODAY: Rules = Rules { seals: 2, strides: false, commands: 4, allows: at_hand };
+    const TODAY: Rules =
+        Rules { seals: 2, strides: false, proves_seals: false, commands: 4, allows: at_hand };
 
     fn has_one_key(step: Step) -> bool {
         !matches!(step, Step::Steal | Step::Run(_, Change::Key, _))
@@ -298,6 +304,14 @@ mod tests {
     }
 
     #[test]
+    fn one_seal_with_its_sections_proof_ends_that_and_blocks_no_cure() {
+        let proved = Rules { seals: 1, proves_seals: true, ..TODAY };
+        exhaustively(proved);
+        exhaustively(Rules { allows: one_offline, ..proved });
+        exhaustively(Rules { allows: theft, commands: 3, ..proved });
+    }
+
+    #[test]
     fn a_thief_who_signs_the_highest_number_or_cuts_the_nodes_off_does_not_block_the_cure() {
         exhaustively(Rules { allows: theft, commands: 3, ..TODAY });
     }
@@ -319,5 +333,6 @@ mod tests {
             )
         };
         counterexample(Rules { allows, ..TODAY }, NOTHING_UNDONE);
+        counterexample(Rules { allows, proves_seals: true, ..TODAY }, NOTHING_UNDONE);
     }
 }
