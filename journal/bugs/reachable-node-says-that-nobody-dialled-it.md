@@ -1,0 +1,13 @@
+# A reachable node said that nobody had dialled it
+
+**Fixed.** A member's answered knock shows that a node is reachable, as a member's call does.
+
+**Found by** CI, in which `a_port_that_was_closed_before_the_start_is_noticed_within_200_s` waited in vain for "Reachable: yes". An independent script then showed it in 7 of 144 runs.
+
+**Cause.** `node status` wanted a connection that the node had accepted. A node that has dialled all the others first never accepts one.
+
+**Fix.** The status has `has_answered_knock`. A node asks for its first knock after 5 s, and not after 60.
+
+**Tests.** That test is unchanged. PORTRUNS `a_node_that_nobody_needs_to_dial_hears_from_a_knock_that_it_is_reachable` is new.
+
+**Cost.** One more small call after each start.
