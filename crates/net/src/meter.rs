@@ -169,7 +169,7 @@ impl Meter {
 
     /// Counts a stranger's visit over TCP as it would a call, and says whether an `answer` of so many bytes may be sent.
     pub fn admit_visit(&self, source: Source, answer: u64) -> bool {
-        let is_admitted = self.look(|it| it.is_open() && !it.allowance.shuts_out(source));
+        let is_admitted = !self.shuts_out(source);
         if !self.ignores(source) {
             let bytes = VISIT_BYTES + if is_admitted { answer } else { 0 };
             self.served(source, bytes, None, false);
