@@ -4,8 +4,8 @@
 
 **Cause.** Notes belonged to the network, and whoever sent next took them all.
 
-**Fix.** Each grant has its own folder of notes. Another takes them over only if the grant is revoked, or its register is broken or has no place.
+**Fix.** Each grant has its own folder of notes. Another takes them over only if its register is broken or has no place, and [never once it is revoked](notes-that-move.md).
 
-**Test.** `a_grant_takes_over_anothers_notes_only_once_that_is_revoked`
+**Test.** `a_grant_lists_anothers_notes_only_if_that_has_no_register_and_is_not_revoked`
 
 **Cost.** The notes of a grant that is never used again, and not revoked, wait for `steward adopt`, which finds their bookmarks.

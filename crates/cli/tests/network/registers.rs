@@ -194,6 +194,10 @@ fn a_link_that_a_broken_register_cannot_take_goes_with_the_next_grant() -> Resul
     let link = shell.script("echo two | sectionstore put -")?;
     let said = put("two")?;
     assert!(said.contains("ask the steward for a new grant"), "{said}");
+    // Those that wait for the first one's turn must not take its failure for their success.
+    let together =
+        shell.script("for n in $(seq 8); do echo $n | sectionstore put - --json & done; wait")?;
+    assert_eq!(together.replace(' ', "").matches("\"listed\":false").count(), 8, "{together}");
 
     let grant = shell.run(&format!("steward grant --dir {}", steward.display()))?;
     wait_for("the link to be listed", || {

@@ -1,9 +1,10 @@
 //! The links that a machine has saved and not yet listed.
 //!
 //! A note is an empty file whose name is the link, so it is whole or not there, and any number of programs
-//! can share the folder. It is deleted only once a page has the link. Each grant has a folder of its own,
-//! as a takedown of one grant's work goes by whose register has a link. The folder above those has the notes that
-//! their own grant cannot list. The next sender takes those over, and those of revoked grants.
+//! can share the folder. It never moves, and is deleted only once a page has the link. So a note that is gone is listed.
+//!
+//! Each grant has a folder of its own, as a takedown of one grant's work goes by whose register has a link. Another
+//! grant lists from it only if it is marked as having no register, and never once its grant is revoked.
 
 use std::collections::HashSet;
 use std::fs::{self, File, TryLockError};
@@ -24,6 +25,8 @@ use crate::{Client, Error, Link};
 const THROTTLED_FOR: Duration = Duration::from_secs(30);
 /// How often a sender looks whether another has finished, which takes a few round trips.
 const TURN_EVERY: Duration = Duration::from_millis(10);
+/// The file that marks the folder of a grant whose register is broken, or has no place.
+const NO_REGISTER: &str = "no-register";
 
 /// Links that wait to be listed. Clones share them.
 #[derive(Clone, Default)]
@@ -61,8 +64,11 @@ impl Notes {
 
     /// Whether `link` has been noted, and not yet listed.
     pub fn has(&self, link: &Link) -> bool {
+        let is_gone = |error: io::Error| {
+            matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
+        };
         self.unwritten().contains(link)
-            || self.dir.iter().chain(&self.above).any(|dir| dir.join(link.to_string()).exists())
+            || self.dir.iter().any(|dir| !dir.join(link.to_string()).metadata().is_err_and(is_gone))
     }
 
     /// The links that wait.
@@ -81,52 +87,61 @@ impl Notes {
     /// Lists all that waits in the register of `grant`, or as much as it can within `limit`.
     pub async fn send(&self, client: &Client, grant: &Grant, limit: Duration) -> Result<(), Error> {
         let send = async {
-            // What cannot be moved now waits for the next sender.
-            self.take_over(&client.notices().await?).await.ok();
             let turn = self.turn(&Name::register(&grant.public())).await;
-            for links in lists(&self.waiting().await?, client.network().params().chunk_bytes()) {
+            let list = async |links: &[Link]| {
                 if turn.as_ref().is_some_and(is_throttled) {
                     return Err(Error::NotPublished(PublishError::TooSoon));
                 }
                 let listed = client.list(grant, links).await;
-                if let (Err(Error::NotPublished(PublishError::TooSoon)), Some(turn)) =
-                    (&listed, &turn)
-                {
-                    turn.set_modified(SystemTime::now() + THROTTLED_FOR).ok();
+                // Both marks only save time, so their failures may be dropped.
+                match (&listed, &turn, self.dir.clone()) {
+                    (Err(Error::NotPublished(PublishError::TooSoon)), Some(turn), _) => {
+                        turn.set_modified(SystemTime::now() + THROTTLED_FOR).ok();
+                    }
+                    (Err(Error::BrokenRegister | Error::TooManyRegisters), _, Some(dir)) => {
+                        blocking(move || write(&dir, NO_REGISTER).map_err(Error::at(&dir)))
+                            .await
+                            .ok();
+                    }
+                    (Ok(_), _, Some(dir)) => drop(fs::remove_file(dir.join(NO_REGISTER))),
+                    _ => {}
                 }
-                if let (
-                    Err(Error::BrokenRegister | Error::TooManyRegisters),
-                    Some(own),
-                    Some(above),
-                ) = (&listed, self.dir.clone(), self.above.clone())
+                listed
+            };
+            // Those that cannot be found now wait for the next sender.
+            let others = self.without_register(client.notices().await?).await.unwrap_or_default();
+            for notes in [self].into_iter().chain(&others) {
+                for links in lists(&notes.waiting().await?, client.network().params().chunk_bytes())
                 {
-                    blocking(move || shift(&own, &above).map_err(Error::at(&own))).await.ok();
+                    list(links).await?;
+                    notes.remove(links.to_vec()).await?;
                 }
-                listed?;
-                self.remove(links.to_vec()).await?;
             }
             Ok(())
         };
         timeout(limit, send).await.unwrap_or(Err(Error::ListingTooSlow))
     }
 
-    /// Makes those notes its own whose grants cannot list them, or are revoked in `notices`.
-    pub(super) async fn take_over(&self, notices: &Notices) -> Result<(), Error> {
+    /// The notes of other grants that have no register and are not revoked in `notices`, and those that name no grant.
+    pub(super) async fn without_register(&self, notices: Notices) -> Result<Vec<Self>, Error> {
         let (Some(own), Some(above)) = (self.dir.clone(), self.above.clone()) else {
-            return Ok(());
+            return Ok(Vec::new());
         };
-        let notices = notices.clone();
-        let is_revoked = move |dir: &PathBuf| {
+        let is_live = move |dir: &PathBuf| {
             let grant = dir.file_name().and_then(|name| name.to_str()?.parse::<PublicKey>().ok());
-            grant
-                .is_some_and(|it| notices.contains(&notices.steward().revoked, &it.0) == Some(true))
+            grant.is_some_and(|it| {
+                notices.contains(&notices.steward().revoked, &it.0) == Some(false)
+            })
         };
         blocking(move || {
             let all =
                 fs::read_dir(&above).map_err(Error::at(&above))?.flatten().map(|it| it.path());
-            let mut others =
-                all.filter(|dir| *dir != own && is_revoked(dir)).chain([above.clone()]);
-            others.try_for_each(|dir| shift(&dir, &own).map_err(Error::at(&dir)))
+            let others =
+                all.filter(|dir| *dir != own && is_live(dir) && dir.join(NO_REGISTER).exists());
+            Ok(others
+                .chain([above])
+                .map(|dir| Self { dir: Some(dir), ..Self::default() })
+                .collect())
         })
         .await
     }
@@ -173,14 +188,6 @@ fn write(dir: &Path, name: &str) -> io::Result<()> {
     sectionstore_os::durable::create_plain_dir(dir)?;
     File::create(dir.join(name))?.sync_all()?;
     sectionstore_os::sync_parent(&dir.join(name))
-}
-
-/// Moves the notes in one folder to another. A crash may leave one in both.
-fn shift(from: &Path, to: &Path) -> io::Result<()> {
-    read(from)?.iter().map(Link::to_string).try_for_each(|name| {
-        write(to, &name)?;
-        fs::remove_file(from.join(name))
-    })
 }
 
 fn read(dir: &Path) -> io::Result<Vec<Link>> {

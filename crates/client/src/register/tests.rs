@@ -111,7 +111,7 @@ async fn a_note_that_cannot_be_written_is_reported_and_still_waits() {
 }
 
 #[tokio::test]
-async fn a_grant_takes_over_anothers_notes_only_once_that_is_revoked() {
+async fn a_grant_lists_anothers_notes_only_if_that_has_no_register_and_is_not_revoked() {
     use sectionstore_protocol::Notices;
     use sectionstore_protocol::notice::List;
     use sectionstore_protocol::testing::key;
@@ -122,12 +122,20 @@ async fn a_grant_takes_over_anothers_notes_only_once_that_is_revoked() {
     let (own, mut notices) = (all.clone().of(&ada), Notices::default());
     all.add(&link(1)).await.unwrap();
     all.of(&bob).add(&link(2)).await.unwrap();
-    own.take_over(&notices).await.unwrap();
-    assert_eq!(own.waiting().await.unwrap(), [link(1)]);
+    let others = async |notices: &Notices| {
+        let mut links = Vec::new();
+        for notes in own.without_register(notices.clone()).await.unwrap() {
+            links.extend(notes.waiting().await.unwrap());
+        }
+        links
+    };
+    assert_eq!(others(&notices).await, [link(1)]);
+    let mark = format!("{}.notes/{}/no-register", cast.network.id(), bob.public());
+    std::fs::write(dir.path().join(mark), "").unwrap();
+    assert_eq!(others(&notices).await, [link(2), link(1)]);
 
     let (list, pieces) = List::new([bob.credential().item]);
     notices.amend_steward(&cast.network, &cast.steward().secret, |it| it.revoked = list).unwrap();
     notices.add_pieces(&pieces);
-    own.take_over(&notices).await.unwrap();
-    assert_eq!(own.waiting().await.unwrap().len(), 2);
+    assert_eq!(others(&notices).await, [link(1)]);
 }
