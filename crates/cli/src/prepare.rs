@@ -1,11 +1,11 @@
-//! `prepare`, and what `put` says of folders that need it.
+//! `prepare`, and what `put` says of folders on disk that need it.
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use sectionstore_client::{Listing, spelling};
-use sectionstore_prepare::{Inspection, Remark, Summary, Survey, Watcher};
+use sectionstore_prepare::{Checked, Inspection, Remark, Summary, Survey, Watcher};
 
 use crate::console::{self, Console, count, note, program, quoted};
 
@@ -16,7 +16,8 @@ const STEPS: f64 = 1e12;
 pub struct Args {
     /// The folder of one volume, or one with volumes at any depth
     dir: PathBuf,
-    /// Let the forms be published that an earlier run has named, although a scan of their sheet has changed or gone
+    /// Let the forms be published that an earlier run has named, although a scan of their sheet has changed or gone,
+    /// and take a table that it has named as it stands
     #[arg(long)]
     keep_named: bool,
 }
@@ -72,14 +73,17 @@ fn cache() -> Option<PathBuf> {
 }
 
 /// Refuses JPEGs and texts from before a redaction, and points out tables and scans that readers could not use.
-pub async fn check(path: &Path, listing: &Listing) -> Result<()> {
+/// A mirror goes back as it is.
+pub async fn check(path: &Path, listing: &Listing) -> Result<Checked> {
+    let is_a_mirror = sectionstore_prepare::mirror_around(path).is_some();
     if let Some(volume) = sectionstore_prepare::volume_around(path) {
-        sound_inspection(&volume, Survey::of_top()).await?;
+        sound_inspection(&volume, Survey::of_top(), is_a_mirror).await?;
     }
     let mut survey = Survey::default();
     listing.for_each_file(|path| survey.add(path));
     let (unseen, command) = (survey.unseen(), command_for(path));
-    let Inspection { bad_tables, mut named, .. } = sound_inspection(path, survey).await?;
+    let Inspection { bad_tables, mut named, checked, .. } =
+        sound_inspection(path, survey, is_a_mirror).await?;
     listing.for_each_file(|path| _ = named.remove(&*spelling::canonical(path)));
     if let Some((table, why)) = bad_tables.first_key_value() {
         note(format_args!(
@@ -91,13 +95,13 @@ pub async fn check(path: &Path, listing: &Listing) -> Result<()> {
             "warning: {first:?} is in its volume's sheets.csv, but is not saved. Readers will not \
              see a sheet that lacks its scan."
         ));
-    } else if unseen > 0 {
+    } else if unseen > 0 && !is_a_mirror {
         note(format_args!(
             "Browsers cannot show {} here: {command} adds JPEGs and thumbnails.",
             count(unseen, "scan")
         ));
     }
-    Ok(())
+    Ok(checked)
 }
 
 fn command_for(path: &Path) -> String {
@@ -105,17 +109,25 @@ fn command_for(path: &Path) -> String {
 }
 
 /// Fails if a volume that `survey` has found below `top` has forms from before a redaction.
-async fn sound_inspection(top: &Path, survey: Survey) -> Result<Inspection> {
+async fn sound_inspection(top: &Path, survey: Survey, is_a_mirror: bool) -> Result<Inspection> {
     let (command, top) = (command_for(top), top.to_owned());
     let look = move || sectionstore_prepare::inspect(&top, &survey, cache().as_deref());
     let found =
         tokio::task::spawn_blocking(look).await?.context("cannot check what prepare has made")?;
-    if let Some(first) = found.outdated.first() {
-        bail!("not saved: {first:?} has changed or gone since it was prepared, so run {command}");
+    let fault = if let Some(first) = found.outdated.first() {
+        format!("{first:?} has changed or gone since it was prepared, so")
     } else if let Some(first) = found.doubted.first() {
-        bail!(
-            "not saved: {first:?} may show what has been redacted in another form of its sheet, so run {command}"
-        );
-    }
+        format!("{first:?} may show what has been redacted in another form of its sheet, so")
+    } else if let Some(first) = found.unnoted.first() {
+        format!(
+            "{first:?} has lost its hidden .note (delete that folder if the volume has its masters), so"
+        )
+    } else {
+        return Ok(found);
+    };
+    ensure!(is_a_mirror, "not saved: {fault} run {command}");
+    note(format_args!(
+        "warning: {fault} check that volume later, in a copy. The mirror is saved as it is."
+    ));
     Ok(found)
 }

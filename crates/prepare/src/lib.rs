@@ -6,16 +6,19 @@
 //! | `names` | what a name says of a file |
 //! | `volumes` | which folders are volumes |
 //! | `pair`, `mets`, `propose` | which files are one sheet, and the sheets' order |
-//! | `rows` | what becomes of a table that staff have edited |
+//! | `moves`, `rows` | where scans have gone, and what becomes of a table that staff have edited |
 //! | `note`, `update` | what is removed, made and written, and in which order |
+//! | `published` | whether an edit of a collection harms a volume that is there |
 //!
 //! Those see a volume only as a `Folder`, and are tested in memory. `real` has the disk, libvips and poppler.
 
 mod mets;
+mod moves;
 mod names;
 mod note;
 mod pair;
 mod propose;
+mod published;
 mod real;
 mod rows;
 #[cfg(test)]
@@ -25,7 +28,8 @@ mod volumes;
 
 use std::io;
 
-pub use real::{Inspection, Summary, inspect, prepare, volume_around};
+pub use published::{Checked, Edited, Harm};
+pub use real::{Inspection, Summary, inspect, mirror_around, prepare, volume_around};
 use sectionstore_client::sheets::MADE;
 use serde::{Deserialize, Serialize};
 pub use volumes::Survey;
@@ -100,6 +104,8 @@ trait Folder: Sync {
     fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()>;
     /// Durable when it returns.
     fn remove(&self, path: &str) -> io::Result<()>;
+    /// Keeps a table that is about to be replaced outside the volume, and says where, if there is such a place.
+    fn keep(&self, table: &[u8]) -> io::Result<Option<String>>;
 }
 
 fn hash(bytes: &[u8]) -> String {

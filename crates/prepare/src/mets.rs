@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet};
 use roxmltree::{Document, Node};
 use sectionstore_client::sheets::About;
 
-use crate::names::{self, Hint, Words};
+use crate::names::{self, Hint, Kind, Words};
 
 /// Room for a declaration and comments before the first element.
 pub const HEAD_BYTES: usize = 4096;
@@ -63,11 +63,12 @@ pub fn parse(bytes: &[u8]) -> Result<Mets, String> {
     let map = physical.or_else(|| maps.iter().find(|it| all(**it, "fptr").next().is_some()));
     let mut pages = Vec::new();
     map.into_iter().for_each(|it| find_pages(*it, &mut pages));
+    let about = about(root, &maps, &ids, &pages);
     let pages = pages.into_iter().map(|it| page(it, &ids)).collect::<Result<Vec<_>, _>>()?;
     let of_pages = HashSet::<_>::from_iter(pages.iter().flat_map(|it| &it.hrefs).map(|it| &*it.0));
     let hrefs = all(root, "FLocat").filter_map(|it| attribute(it, "href")).map(str::trim);
     let wholes = hrefs.filter(|it| !of_pages.contains(it)).map(String::from).collect();
-    Ok(Mets { about: about(root, &maps, &ids), pages, wholes })
+    Ok(Mets { about, pages, wholes })
 }
 
 /// The parser recurses. A `<` in a comment may count as a tag, which only errs towards refusing.
@@ -134,7 +135,7 @@ fn described<'a>(div: Node<'a, 'a>, ids: &Ids<'a>) -> Vec<Node<'a, 'a>> {
 }
 
 fn page<'a>(div: Node<'a, 'a>, ids: &Ids<'a>) -> Result<Page, String> {
-    let mut hrefs = Vec::new();
+    let (mut hrefs, mut steps) = (Vec::new(), HashSet::new());
     let pointers = children(div, "fptr").flat_map(|it| it.descendants());
     for id in pointers.filter_map(|it| attribute(it, "FILEID")) {
         let file =
@@ -142,7 +143,18 @@ fn page<'a>(div: Node<'a, 'a>, ids: &Ids<'a>) -> Result<Page, String> {
         let used = file.ancestors().find_map(|it| attribute(it, "USE"));
         let places = children(*file, "FLocat").filter_map(|it| attribute(it, "href"));
         let hint = names::strongest(used.and_then(|it| Words::of(it).hint));
+        let had = hrefs.len();
         hrefs.extend(places.map(|it| (it.trim().to_owned(), hint)));
+        if hrefs.len() == had && children(*file, "FLocat").next().is_some() {
+            return Err(format!("it gives the file {id:?} no `href`, and only METS 1 is read"));
+        }
+        // Each step of OCR-D adds its own texts, and pictures of parts of the page.
+        let step = used.filter(|it| it.starts_with("OCR-D-")).and(hrefs.last());
+        if step.is_some_and(|it| !steps.insert(Kind::of(&it.0).is_sheet())) {
+            return Err(
+                "it has several steps of OCR-D, and does not say which is to be shown".into()
+            );
+        }
     }
     let details = described(div, ids).into_iter().flat_map(|it| all(it, "detail"));
     let number = first_text(
@@ -155,15 +167,31 @@ fn page<'a>(div: Node<'a, 'a>, ids: &Ids<'a>) -> Result<Page, String> {
 
 /// From MODS, Goobi's or Kitodo's own fields, Dublin Core, or Transkribus's. Chapters have titles too, so only the
 /// section of the outermost `div` counts.
-fn about<'a>(root: Node<'a, 'a>, maps: &[Node<'a, 'a>], ids: &Ids<'a>) -> About {
+fn about<'a>(
+    root: Node<'a, 'a>,
+    maps: &[Node<'a, 'a>],
+    ids: &Ids<'a>,
+    pages: &[Node<'a, 'a>],
+) -> About {
     let logical = maps.iter().find(|it| is_of_type(**it, "logical")).or(maps.first());
-    let divs = Vec::from_iter(logical.into_iter().flat_map(|it| all(*it, "div")).take(2));
+    let divs = logical.into_iter().flat_map(|it| all(*it, "div")).take(2);
+    let divs = Vec::from_iter(divs.filter(|it| !pages.contains(it)));
     let section = divs.iter().find_map(|it| described(*it, ids).first().copied());
     let section = section
         .or_else(|| all(root, "dmdSec").next())
         .or_else(|| all(root, "trpDocMetadata").next());
     let own = |name| {
-        let is_own = |it: &Node| !it.ancestors().any(|it| it.tag_name().name() == "relatedItem");
+        let is_of_another = |it: Node| match it.tag_name().name() {
+            "relatedItem" => true,
+            // The digitisation has a date of its own.
+            "originInfo" => {
+                let event = attribute(it, "eventType").unwrap_or_default().to_lowercase();
+                let edition = first_text(children(it, "edition")).unwrap_or_default();
+                event.starts_with("digiti") || event == "capture" || edition == "[Electronic ed.]"
+            }
+            _ => false,
+        };
+        let is_own = move |it: &Node| !it.ancestors().any(is_of_another);
         section.into_iter().flat_map(move |it| all(it, name)).filter(is_own)
     };
     let field =

@@ -1,5 +1,7 @@
 //! What a path says: what kind of file it is, which sheet, and which form of that sheet.
 
+use std::collections::BTreeSet;
+
 use sectionstore_client::spelling;
 
 /// What a file's extension says.
@@ -78,6 +80,8 @@ const HINTS: [(Hint, &str); 6] = [
     ),
     (Hint::Thumbnail, "preview previews thumb thumbnail thumbnails thumbs tn"),
 ];
+/// Words for forms that the names of series have too.
+const ORDINARY: [&str; 7] = ["large", "max", "medium", "p", "page", "pages", "service"];
 /// Numbers are padded to this many digits, so that keys sort as people expect.
 const DIGITS: usize = 20;
 
@@ -127,6 +131,23 @@ impl Words {
     }
 }
 
+/// Whether folders whose names differ only in words for forms hold different records all the same, as `Maps` and
+/// `Large maps` do. Each name comes with the extensions of the scans in that folder.
+pub fn are_apart(folders: &[(&str, BTreeSet<String>)]) -> bool {
+    let is_prose = |name: &str| name.contains(' ');
+    let has_an_ordinary_word = |name: &str| {
+        is_prose(name) && name.split(' ').any(|it| ORDINARY.contains(&&*it.to_lowercase()))
+    };
+    let mut ends = BTreeSet::new();
+    let mut full = folders.iter().filter(|it| Words::of(it.0).hint < Some(Hint::Text));
+    let share_a_format = !full.all(|it| it.1.iter().all(|end| ends.insert(end)));
+    // Goobi has TIFFs in both `PR1_master` and `PR1_media`.
+    let has_masters = |name: &str| !is_prose(name) && Words::of(name).hint == Some(Hint::Master);
+    let with_scans = Vec::from_iter(folders.iter().filter(|it| !it.1.is_empty()).map(|it| it.0));
+    with_scans.len() > 1 && with_scans.iter().any(|it| has_an_ordinary_word(it))
+        || share_a_format && !with_scans.into_iter().any(has_masters)
+}
+
 /// Any word says more than a plain one.
 pub fn strongest(hints: impl IntoIterator<Item = Hint>) -> Option<Hint> {
     hints.into_iter().max_by_key(|it| (*it != Hint::Plain, *it))
@@ -152,6 +173,11 @@ pub fn join(folder: &str, path: &str) -> String {
 /// `folder` and those above it, up to the top.
 pub fn upwards(folder: &str) -> impl Iterator<Item = &str> {
     std::iter::successors(Some(folder), |it| (!it.is_empty()).then(|| split(it).0))
+}
+
+/// Whether it is a recording without pictures.
+pub fn is_sound(path: &str) -> bool {
+    ["mp3", "m4a", "ogg", "oga", "opus", "flac", "wav"].contains(&&*extension(path).to_lowercase())
 }
 
 pub fn extension(path: &str) -> &str {

@@ -1,11 +1,12 @@
 //! Which files are one sheet, by their names alone.
 //!
 //! Files pair if their paths are equal but for words that name forms, leading zeros and extensions. A *series* is
-//! the files of one folder with one extension, and the *lead* is the folder with the most scans. A series that has no
-//! name in common with the lead pairs by its last numbers, if those are exactly the lead's. One that is numbered from
+//! the files of one folder with one extension, and the *lead* is the folder with the most scans. A series in a folder
+//! for another form pairs by its last numbers, if it has no name in common with the lead, exactly the lead's numbers, and
+//! no PDFs. One that is numbered from
 //! 0 beside a lead from 1, or the other way round, does not pair at all.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use crate::Remark;
 use crate::names::{self, Hint, Kind, Words, split};
@@ -36,6 +37,28 @@ impl<'a> File<'a> {
                 names::strongest(folder.hint.into_iter().chain(words.hint)).unwrap_or(Hint::Plain);
             Self { path, kind: Kind::of(path), hint, part: folder.key, words }
         }));
+        // A bag has both `Maps` and `Large maps`.
+        let mut namesakes = HashMap::<_, BTreeMap<_, BTreeSet<_>>>::new();
+        for file in files.iter().filter(|it| it.kind.is_sheet()) {
+            let (folder, end) = (split(file.path).0, names::extension(file.path).to_lowercase());
+            if !Words::of(split(folder).1).key.is_empty() {
+                namesakes
+                    .entry((split(folder).0, &file.part))
+                    .or_default()
+                    .entry(folder)
+                    .or_default()
+                    .insert(end);
+            }
+        }
+        let apart = namesakes.into_values().filter(|all| {
+            names::are_apart(&Vec::from_iter(
+                all.iter().map(|(it, ends)| (split(it).1, ends.clone())),
+            ))
+        });
+        let apart = HashSet::<_>::from_iter(apart.flat_map(BTreeMap::into_keys));
+        for file in files.iter_mut().filter(|it| apart.contains(split(it.path).0)) {
+            file.part = format!("{} /{}", file.part, split(file.path).0);
+        }
         let scans =
             HashSet::<_>::from_iter(files.iter().filter(|it| it.is_scan()).map(|it| &it.words.key));
         let is_for_thumbnails = |it: Words| it.is_only_a_form() && it.hint == Some(Hint::Thumbnail);
@@ -74,14 +97,21 @@ pub fn pair<'a>(files: &[File<'a>]) -> Pairing<'a> {
     let is_sheet = |it: &File| if has_scans { it.is_scan() } else { it.kind <= Kind::Pdf };
     let with_sheets =
         BTreeSet::from_iter(files.iter().filter(|it| is_sheet(it)).map(|it| &*it.part));
-    let mut parts = BTreeMap::<_, Vec<_>>::new();
+    let keys =
+        HashSet::<_>::from_iter(files.iter().filter(|it| is_sheet(it)).map(|it| &it.words.key));
+    let (mut parts, mut pairing) = (BTreeMap::<_, Vec<_>>::new(), Pairing::default());
     for file in files {
-        // Such as `thumbs/800`, or `ocr` beside `Bilder`.
-        let is_astray = !with_sheets.contains(&*file.part) && file.hint >= Hint::Text;
+        // Such as `thumbs/800`, `ocr` beside `Bilder`, or `Volltext` beside `tif`.
+        let has_a_scans_name = file.words.last_number().is_some() && keys.contains(&file.words.key);
+        let is_astray = !with_sheets.contains(&*file.part)
+            && (file.hint >= Hint::Text || file.kind >= Kind::Text && has_a_scans_name);
         let only = with_sheets.first().filter(|_| is_astray && with_sheets.len() == 1);
+        if is_astray && only.is_none() && has_a_scans_name && file.kind >= Kind::Text {
+            pairing.remarks.push(Remark::problem(file.path, UNPAIRED));
+            continue;
+        }
         parts.entry(only.copied().unwrap_or(&file.part)).or_default().push(file);
     }
-    let mut pairing = Pairing::default();
     parts.values().for_each(|files| pairing.add(files, &is_sheet));
     pairing
 }
@@ -109,11 +139,12 @@ impl<'a> Pairing<'a> {
                 self.remarks.extend(series.iter().map(|it| Remark::problem(it.path, SHIFTED)));
                 continue;
             }
-            let by_number = may_differ
+            let by_number = folder != home
+                && series[0].kind != Kind::Pdf
+                && (series[0].hint != Hint::Plain || Words::of(split(folder).1).hint.is_some())
                 && !own.contains(&None)
                 && [series.len(), lead.len()] == [own.len(); 2]
                 && own.iter().eq(numbers.keys())
-                && (own.len() > 1 || folder != home)
                 && keys.iter().all(|it| !lead.contains_key(it));
             for file in series {
                 let key =
@@ -134,7 +165,8 @@ impl<'a> Pairing<'a> {
                 if file.kind.is_sheet() || file.kind != Kind::Unknown && is_in_a_series {
                     self.remarks.push(Remark::problem(file.path, UNPAIRED));
                 } else if file.kind == Kind::Pdf
-                    || file.kind == Kind::Text && file.hint == Hint::Text
+                    || file.kind == Kind::Text
+                        && (file.hint == Hint::Text || file.words.last_number().is_some())
                 {
                     self.remarks.push(Remark::notice(file.path, LEFT));
                 }

@@ -10,7 +10,7 @@ use sectionstore_client::sheets::{About, Sheet};
 use sectionstore_client::spelling;
 
 use crate::Remark;
-use crate::mets::Mets;
+use crate::mets::{Mets, Page};
 use crate::names::{self, Hint, Kind, Words, join, ranked, split};
 use crate::pair::{File, Pairing, pair};
 use crate::volumes::Volume;
@@ -19,7 +19,7 @@ use crate::volumes::Volume;
 pub struct Proposal {
     /// One for each file with many pages, too.
     pub sheets: Vec<Sheet>,
-    /// The PDFs that are no single sheet's form, and whether METS names each.
+    /// The PDFs and plain texts that are no single sheet's form, and whether METS or its name calls each the whole.
     pub loose: Vec<(String, bool)>,
     pub about: About,
     pub remarks: Vec<Remark>,
@@ -50,12 +50,24 @@ pub fn propose(volume: &Volume, mets: &[(&str, Mets)]) -> Proposal {
         return Proposal { remarks, ..Proposal::default() };
     }
     let used = HashSet::<_>::from_iter(groups.iter().flat_map(|it| &it.1).map(|it| it.path));
-    let loose = files.iter().filter(|it| it.kind == Kind::Pdf && !used.contains(it.path));
-    let loose = loose.map(|file| {
+    let is_bound =
+        |it: &&File| it.kind == Kind::Pdf || names::extension(it.path).eq_ignore_ascii_case("txt");
+    let loose = Vec::from_iter(files.iter().filter(|it| is_bound(it) && !used.contains(it.path)));
+    let pdfs = HashSet::<_>::from_iter(
+        loose.iter().filter(|it| it.kind == Kind::Pdf).map(|it| names::stem(it.path)),
+    );
+    let loose = loose.iter().map(|file| {
         let hrefs =
             mets.iter().filter(|it| is_below(file, split(it.0).0)).flat_map(|it| &it.1.wholes);
         let name = fold(split(file.path).1);
-        (file.path.to_owned(), hrefs.flat_map(|it| spellings(it)).any(|it| split(&it).1 == name))
+        // Such as `fulltext.txt`, or `book.txt` beside `book.pdf`.
+        let says_so = file.kind == Kind::Text
+            && (file.hint == Hint::Text && file.words.key.is_empty()
+                || pdfs.contains(names::stem(file.path)));
+        (
+            file.path.to_owned(),
+            says_so || hrefs.flat_map(|it| spellings(it)).any(|it| split(&it).1 == name),
+        )
     });
     let loose = loose.collect();
     // Copies of one METS lie side by side, and the issues in a bag do not.
@@ -98,17 +110,21 @@ fn follow<'a>(
         // Goobi's working copy may name no files, and then means the scans in their order.
         let is_bare = stated.iter().all(|it| it.hrefs.is_empty());
         let in_order = Vec::from_iter(by_name.iter().filter(|it| is_bare && is_below(it)));
+        let twice = named_twice(stated);
         for (number, page) in (1..).zip(stated) {
             let mut found = Vec::<File>::new();
             for (href, hint) in &page.hrefs {
-                let file =
-                    index.find(home, href).filter(|it| found.iter().all(|of| of.path != it.path));
+                let file = index
+                    .find(home, href, &twice)
+                    .filter(|it| found.iter().all(|of| of.path != it.path));
                 found.extend(file.map(|it| File { hint: hint.unwrap_or(it.hint), ..it.clone() }));
             }
             if found.is_empty() && in_order.len() == stated.len() {
                 found.clone_from(in_order[number - 1]);
             } else if found.is_empty() {
-                found.extend(page.hrefs.iter().find_map(|it| index.guess(home, &it.0)).cloned());
+                found.extend(
+                    page.hrefs.iter().find_map(|it| index.guess(home, &it.0, &twice)).cloned(),
+                );
             }
             // Chronicling America has a second, signed copy of each METS.
             if !found.iter().any(|it| it.kind <= Kind::Pdf && earlier.contains(it.path)) {
@@ -144,6 +160,24 @@ fn follow<'a>(
     pages
 }
 
+/// The stems of the names that several `pages` have in different folders. Such a name alone does not say which is meant.
+fn named_twice(pages: &[Page]) -> HashSet<String> {
+    let mut first = HashMap::<_, (usize, HashSet<_>)>::new();
+    let mut twice = HashSet::new();
+    for (at, page) in pages.iter().enumerate() {
+        for [_, href] in page.hrefs.iter().map(|it| spellings(&it.0)) {
+            let (page, hrefs) =
+                first.entry(split(&href).1.to_owned()).or_insert((at, HashSet::new()));
+            if *page == at {
+                hrefs.insert(href);
+            } else if !hrefs.contains(&href) {
+                twice.insert(names::stem(&href).to_owned());
+            }
+        }
+    }
+    twice
+}
+
 /// A volume's files, to look addresses up in.
 struct Index<'a, 'b> {
     by_name: HashMap<String, Vec<&'b File<'a>>>,
@@ -163,7 +197,7 @@ impl<'a, 'b> Index<'a, 'b> {
     }
 
     /// The one file below `home` whose path ends most like `href`. Exports keep the addresses of their servers.
-    fn find(&self, home: &str, href: &str) -> Option<&'b File<'a>> {
+    fn find(&self, home: &str, href: &str, twice: &HashSet<String>) -> Option<&'b File<'a>> {
         spellings(href).into_iter().find_map(|href| {
             let mut scored = BTreeMap::<_, Vec<_>>::new();
             let exact = join(&fold(home), href.trim_start_matches("./"));
@@ -173,7 +207,16 @@ impl<'a, 'b> Index<'a, 'b> {
                     path.rsplit('/').zip(href.rsplit('/')).take_while(|(a, b)| a == b).count();
                 // `THUMBS/7.jpg` must not pass for a `DEFAULT/7.jpg` that is not there, but for `guess`.
                 let [ours, theirs] = [&path, &href].map(|it| Words::of(split(split(it).0).1).hint);
-                if common > 1 || path == exact || ours.is_none() || ours == theirs {
+                let may_be = match twice.contains(names::stem(&href)) {
+                    // Nor `January/tif/7.tif` for `February/tif/7.tif`.
+                    true => path
+                        .rsplit('/')
+                        .take(common)
+                        .skip(1)
+                        .any(|it| !Words::of(it).key.is_empty()),
+                    false => common > 1 || ours.is_none() || ours == theirs,
+                };
+                if path == exact || may_be {
                     scored.entry((path == exact, common)).or_default().push(*file);
                 }
             }
@@ -182,12 +225,15 @@ impl<'a, 'b> Index<'a, 'b> {
     }
 
     /// A scan with the stem of a name in `href`, which an image server has in the middle.
-    fn guess(&self, home: &str, href: &str) -> Option<&'b File<'a>> {
+    fn guess(&self, home: &str, href: &str, twice: &HashSet<String>) -> Option<&'b File<'a>> {
         let [_, href] = spellings(href);
         let mut names = href.rsplit(['/', '=', '&', '?']).enumerate();
         names.find_map(|(from_end, name)| {
             let is_a_file = from_end == 0 || Kind::of(name).is_sheet() || name.len() > 3;
-            let scans = self.scans_by_stem.get(names::stem(name)).filter(|_| is_a_file)?;
+            let scans = self
+                .scans_by_stem
+                .get(names::stem(name))
+                .filter(|_| is_a_file && !twice.contains(names::stem(name)))?;
             let scans = Vec::from_iter(scans.iter().filter(|it| is_below(it, home)));
             scans
                 .first()
@@ -212,15 +258,33 @@ fn spellings(href: &str) -> [String; 2] {
 
 /// Gives each file its column.
 fn sheet(label: String, mut files: Vec<File>) -> Sheet {
-    files.sort_by_key(|it| (ranked(it.path), it.hint, it.path));
+    // `7.tif.xml` is mostly a scanner's notes, and a text in a folder of an unknown name may be anything.
+    let is_about = |it: &File| {
+        ranked(it.path) > ranked("_.txt")
+            && Kind::of(it.path.rsplit_once('.').unwrap_or_default().0).is_sheet()
+    };
+    let part = files.iter().find(|it| it.is_scan()).map(|it| it.part.clone()).unwrap_or_default();
+    files.sort_by_key(|it| {
+        (
+            it.kind,
+            is_about(it),
+            it.kind == Kind::Text && it.hint != Hint::Text && it.part != part,
+            ranked(it.path),
+            it.hint,
+            it.path,
+        )
+    });
+    let has_a_scan = files.iter().any(|it| it.is_scan() && it.kind == Kind::Scan);
     let mut take = |rank: &dyn Fn(&File) -> Option<(Kind, Hint)>| {
         let ranks = files.iter().enumerate().filter_map(|(at, it)| Some((rank(it)?, at)));
         ranks.min().map(|(_, at)| files.remove(at).path.to_owned())
     };
     let when = |wanted: bool, it: &File| wanted.then_some((it.kind, Hint::Plain));
     let thumbnail = take(&|it| when(it.kind == Kind::Picture && it.hint == Hint::Thumbnail, it));
-    let image =
-        take(&|it| (it.kind <= Kind::Picture && it.is_scan()).then_some((it.kind, it.hint)));
+    let is_shown = |it: &File| {
+        it.kind <= Kind::Picture && it.is_scan() && !(has_a_scan && names::is_sound(it.path))
+    };
+    let image = take(&|it| is_shown(it).then_some((it.kind, it.hint)));
     let scans = |it: &File| it.is_scan() && it.kind >= Kind::Scan;
     let master = take(&|it| {
         scans(it)

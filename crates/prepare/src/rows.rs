@@ -1,8 +1,8 @@
 //! A table's rows, and what becomes of those that staff have edited.
 //!
-//! Their labels, order, pairing and columns of their own all stay. A file that has gone leaves its row, or is
-//! followed to its new name by its hash. A new file joins its sheet's row, and a new sheet comes after the one that it
-//! follows by name or in METS. What staff have taken out stays out.
+//! Their labels, order, pairing and columns of their own all stay. Each row takes the [`Course`] of its files and its
+//! page, and a file that has gone leaves its row. A new file joins its sheet's row, and a new sheet comes after the one
+//! that it follows by name or in METS. What staff have taken out stays out.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
@@ -30,6 +30,38 @@ pub struct Rows {
     pub rows: Vec<Row>,
     /// The names of the staff's own columns.
     pub columns: Vec<String>,
+}
+
+/// Where the files of the last run, and their pages, are now.
+#[derive(Default)]
+pub struct Course {
+    /// By each old name, the new one, and for each page its new place from 0.
+    ways: HashMap<String, (Option<String>, Vec<Option<usize>>)>,
+    /// The files and pages, from 1, that the table has had.
+    had: HashSet<(String, usize)>,
+}
+
+impl Course {
+    pub fn lead(&mut self, old: &str, new: Option<&String>, pages: Vec<Option<usize>>) {
+        self.had.extend(
+            new.iter().flat_map(|new| pages.iter().flatten().map(|it| ((*new).clone(), it + 1))),
+        );
+        self.ways.insert(old.into(), (new.cloned(), pages));
+    }
+
+    /// If the table lacks one that is not new, staff have taken it out.
+    pub fn is_new(&self, path: &str, page: usize) -> bool {
+        !self.had.contains(&(path.to_owned(), page))
+    }
+
+    fn name(&self, old: &str) -> Option<String> {
+        self.ways.get(old).map_or(Some(old.into()), |it| it.0.clone())
+    }
+
+    fn page(&self, master: &str, old: usize) -> Option<usize> {
+        let place = self.ways.get(master).and_then(|it| it.1.get(old - 1));
+        place.map_or(Some(old), |it| it.map(|it| it + 1))
+    }
 }
 
 /// The staff's files that could be read.
@@ -68,12 +100,19 @@ impl Rows {
         let theirs = Vec::from_iter((0..width).filter(is_theirs));
         let pick = |line: &[String]| Vec::from_iter(theirs.iter().map(|at| cell(line, *at)));
         let page = header.iter().position(|it| name(it) == PAGE);
-        let rows = sheets.into_iter().zip(&lines).map(|(sheet, line)| Row {
-            sheet,
-            page: page.and_then(|at| cell(line, at).trim().parse().ok()).filter(|it| *it > 0),
-            remarks: pick(line),
+        let rows = sheets.into_iter().zip(&lines).zip(2..).map(|((sheet, cells), line)| {
+            let page = page.map(|at| cell(cells, at)).filter(|it| !it.trim().is_empty());
+            // A spreadsheet may give a whole number its decimals.
+            let number = |it: &str| {
+                let (whole, rest) = it.trim().split_once(['.', ',']).unwrap_or((it.trim(), ""));
+                whole.parse().ok().filter(|it| *it > 0 && rest.bytes().all(|it| it == b'0'))
+            };
+            let refuse =
+                |it: &str| BadTable::Row { line, why: format!("has {it:?} for its {PAGE}") };
+            let page = page.map(|it| number(&it).ok_or_else(|| refuse(&it))).transpose()?;
+            Ok(Row { sheet, page, remarks: pick(cells) })
         });
-        Ok(Self { rows: rows.collect(), columns: pick(&header) })
+        Ok(Self { rows: rows.collect::<Result<_, BadTable>>()?, columns: pick(&header) })
     }
 
     pub fn write(&self) -> Result<Vec<u8>, BadTable> {
@@ -132,26 +171,21 @@ impl Rows {
             }));
         }
         let mut rows = Self { rows, columns: Vec::new() };
-        rows.number_pages(known);
+        rows.number_pages(|it| pages(known, it));
         rows
     }
 
-    /// Gives the rows that share a master its pages, and drops those whose page it no longer has.
-    fn number_pages(&mut self, known: &Known) {
+    /// Gives the rows that share a master its pages, of which it has `count`.
+    fn number_pages(&mut self, count: impl Fn(&str) -> Option<usize>) {
         let stated = self.rows.iter().filter_map(|it| Some((it.sheet.master.clone()?, it.page?)));
         let (stated, mut last) = (HashSet::<_>::from_iter(stated), HashMap::<_, usize>::new());
-        self.rows.retain_mut(|row| {
-            let Some(master) = &row.sheet.master else { return true };
-            let Some(count) = pages(known, master) else { return true };
-            if row.page.is_none() && count > 1 {
+        for row in self.rows.iter_mut().filter(|it| it.page.is_none()) {
+            if let Some(master) = row.sheet.master.as_ref().filter(|it| count(it) > Some(1)) {
                 let last = last.entry(master.clone()).or_default();
                 row.page = (*last + 1..).find(|it| !stated.contains(&(master.clone(), *it)));
                 *last = row.page.unwrap_or_default();
             }
-            let stays = row.page.is_none_or(|it| it <= count) || row.sheet.image.is_some();
-            row.page = row.page.filter(|_| count > 1);
-            stays
-        });
+        }
     }
 
     /// The staff's files that it names.
@@ -188,37 +222,16 @@ impl Rows {
     pub fn merge(
         &mut self,
         proposed: Self,
-        (files, known, wholes): (&BTreeSet<String>, &Known, &[String]),
-        seen: &BTreeMap<String, Seen>,
+        (known, wholes): (&Known, &[String]),
+        (seen, course): (&BTreeMap<String, Seen>, &Course),
     ) -> Vec<String> {
-        let still = seen.iter().filter(|it| !it.1.has_gone);
-        let mut listed =
-            HashMap::<_, _>::from_iter(still.map(|(path, it)| (path.clone(), it.listed)));
-        let (named, mut arrivals) = (self.paths(), HashMap::<_, Vec<_>>::new());
-        for (path, facts) in known.iter().rev().filter(|it| !named.contains(&**it.0)) {
-            if listed.get(path).is_none_or(|it| *it == 0) {
-                arrivals.entry((&facts.hash, Kind::of(path))).or_default().push(path.clone());
-            }
-        }
-        let mut gone = Vec::from_iter(seen.iter().filter(|it| !files.contains(it.0)));
-        gone.sort_by_key(|it| (!named.contains(&**it.0), std::cmp::Reverse(it.1.listed)));
-        // A killed run may have written the new name into the table, but not into the note.
-        let had = HashMap::<_, _>::from_iter(
-            gone.iter().filter(|it| it.1.listed > 0).map(|it| (&it.1.hash, it.1.listed)),
-        );
-        for (path, listed) in listed.iter_mut().filter(|it| *it.1 == 0 && named.contains(&**it.0)) {
-            *listed = known.get(path).and_then(|it| had.get(&it.hash)).copied().unwrap_or(0);
-        }
-        let moved = gone.into_iter().filter_map(|(path, it)| {
-            let new = arrivals.get_mut(&(&it.hash, Kind::of(path)))?.pop()?;
-            listed.insert(new.clone(), it.listed);
-            Some((&**path, new))
-        });
-        let (moved, mut dropped) = (HashMap::<_, _>::from_iter(moved), Vec::new());
-        self.rows.retain_mut(|Row { sheet, .. }| {
+        self.number_pages(|it| seen.get(it).map(|it| it.listed).or(pages(known, it)));
+        let mut dropped = Vec::new();
+        self.rows.retain_mut(|Row { sheet, page, .. }| {
             let shows = |it: &Sheet| it.image.is_some() || it.master.is_some();
             let did_show = shows(sheet);
-            rename(sheet, |path| files.get(path).or(moved.get(path)).cloned());
+            let place = course.page(sheet.master.as_deref().unwrap_or_default(), page.unwrap_or(1));
+            rename(sheet, |path| course.name(path));
             if did_show && !shows(sheet) {
                 let next = sheet
                     .others
@@ -226,12 +239,16 @@ impl Rows {
                     .position(|it| Kind::of(it) <= Kind::Pdf && !wholes.contains(it));
                 sheet.master = next.map(|at| sheet.others.remove(at));
             }
-            let stays = sheet.forms().next().is_some() && (shows(sheet) || !did_show);
+            let count = sheet.master.as_ref().and_then(|it| pages(known, it));
+            let has_its_page = place.is_some_and(|it| count.is_none_or(|count| it <= count));
+            *page = count.map_or(*page, |count| place.filter(|_| count > 1));
+            let stays = sheet.forms().next().is_some()
+                && (shows(sheet) || !did_show)
+                && (has_its_page || sheet.image.is_some());
             dropped.extend((!stays).then(|| sheet.label.clone()));
             stays
         });
-        self.number_pages(known);
-        self.admit(proposed, |path, page| listed.get(path).is_none_or(|it| *it < page));
+        self.admit(proposed, |path, page| course.is_new(path, page));
         dropped
     }
 

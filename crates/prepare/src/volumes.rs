@@ -2,7 +2,8 @@
 //!
 //! 1. the nearest folder whose table names files of its folder;
 //! 2. the nearest bag or folder with METS, unless one that has been prepared is nearer;
-//! 3. its own folder, or the one above if that is named for a form, as `tif` and `ocr` are.
+//! 3. its own folder, or the one above if that is named for a form, as `tif` and `ocr` are, or has no scans
+//!    and numbered files with the names of the scans above.
 //!
 //! Nothing is written into a bag's `data`, so a bag is one volume however many folders it has.
 
@@ -17,7 +18,7 @@ use crate::{MADE, Remark, mets};
 
 pub const BAG: &str = "bagit.txt";
 
-#[derive(Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Volume {
     /// The files that staff have put there, from its folder.
     pub files: BTreeSet<String>,
@@ -146,7 +147,11 @@ impl<'a> Layout<'a> {
             keys.entry(split(path).0).or_default().extend(key);
         }
         let scans = files.iter().filter(|it| Kind::of(it) <= Kind::Pdf);
-        let with_scans = HashSet::<_>::from_iter(scans.flat_map(|it| upwards(it)));
+        let mut with_scans = HashMap::<_, BTreeSet<_>>::new();
+        for (path, folder) in scans.flat_map(|it| upwards(it).map(move |folder| (it, folder))) {
+            let end = Kind::of(path).is_sheet().then(|| names::extension(path).to_lowercase());
+            with_scans.entry(folder).or_default().extend(end);
+        }
         let mut families = HashMap::<_, HashMap<_, _>>::new();
         for folder in keys.keys().flat_map(|it| upwards(it)).filter(|it| !it.is_empty()) {
             let (above, name) = split(folder);
@@ -154,20 +159,31 @@ impl<'a> Layout<'a> {
         }
         let (mut forms, mut branches) = (HashSet::new(), HashSet::new());
         for family in families.values() {
+            // An alphabet has a `P`.
+            let is_pure =
+                |folder: &str, words: &Words| words.is_only_a_form() && split(folder).1.len() > 1;
             let pure =
-                Vec::from_iter(family.iter().filter(|it| it.1.is_only_a_form()).map(|it| *it.0));
+                Vec::from_iter(family.iter().filter(|it| is_pure(it.0, it.1)).map(|it| *it.0));
             let mut namesakes = HashMap::<_, Vec<_>>::new();
-            family.values().for_each(|it| namesakes.entry(&it.key).or_default().push(it.hint));
+            for (folder, words) in family {
+                let ends = with_scans.get(folder).cloned().unwrap_or_default();
+                namesakes.entry(&words.key).or_default().push((split(folder).1, ends));
+            }
             let has_their_names =
                 |it| keys.contains_key(it) && pure.iter().any(|of| keys.get(of) == keys.get(it));
             let is_alone = family.len() == pure.len() + 1;
             for (folder, words) in family {
                 let namesakes = &namesakes[&words.key];
                 // `Bishop's transcripts` and `Small maps` are volumes, and `PR1_alto` and `PR1_media` are not.
-                let are_sizes = namesakes.contains(&Some(Hint::Small));
-                if words.is_only_a_form()
-                    || words.hint == Some(Hint::Text) && !with_scans.contains(folder)
-                    || namesakes.len() > 1 && namesakes.iter().any(Option::is_some) && !are_sizes
+                let hints = Vec::from_iter(namesakes.iter().filter_map(|it| Words::of(it.0).hint));
+                let are_forms = namesakes.len() > 1
+                    && !words.key.is_empty()
+                    && !hints.is_empty()
+                    && !hints.contains(&Hint::Small)
+                    && !names::are_apart(namesakes);
+                if is_pure(folder, words)
+                    || words.hint == Some(Hint::Text) && !with_scans.contains_key(folder)
+                    || are_forms
                     || is_alone && has_their_names(folder)
                 {
                     forms.insert(*folder);
@@ -175,7 +191,22 @@ impl<'a> Layout<'a> {
             }
             branches.extend(pure.iter().filter(|_| pure.len() > 1));
         }
-        Self { keys, forms, branches }
+        let mut layout = Self { keys, forms, branches };
+        // Such as `Volltext` or `json`. Else its files would be in no volume, and nobody would hear of them.
+        let key =
+            |path: &str| Some(Words::of(names::stem(path))).filter(|it| it.last_number().is_some());
+        let scans = files.iter().filter(|it| Kind::of(it) <= Kind::Pdf);
+        let scans = HashSet::<_>::from_iter(
+            scans.filter_map(|it| Some((layout.root(split(it).0), key(it)?.key))),
+        );
+        let rest = files.iter().map(|it| (*it, layout.root(split(it).0)));
+        let rest = rest.filter(|(path, root)| {
+            !with_scans.contains_key(root)
+                && key(path).is_some_and(|it| scans.contains(&(layout.root(split(root).0), it.key)))
+        });
+        let rest = Vec::from_iter(rest.map(|it| it.1));
+        layout.forms.extend(rest);
+        layout
     }
 
     fn root(&self, folder: &'a str) -> &'a str {

@@ -7,6 +7,7 @@ mod rows;
 pub mod show;
 mod summary;
 mod touched;
+mod volumes;
 
 use anyhow::{Result, bail, ensure};
 use sectionstore_client::{Client, Edit, Name, Publisher, Reference, Root, spelling};
@@ -15,6 +16,7 @@ use serde_json::json;
 
 pub use self::change::CollectionChange;
 pub use self::publishing::Publishing;
+pub use self::volumes::Origin;
 use crate::access::Access;
 use crate::console::Console;
 use crate::transfer::show_progress;

@@ -24,7 +24,7 @@ use super::base::{Base, KeptBase, Start, canonical};
 use super::change::{Applied, warn_of_twins};
 use super::rows::LeftOverRows;
 use super::summary::Summary;
-use super::{CollectionChange, EditTarget};
+use super::{CollectionChange, EditTarget, Origin};
 use crate::access::{Access, Permission, patient};
 use crate::console::{self, Console, note, program};
 
@@ -77,6 +77,9 @@ impl Publishing {
         prepare: impl AsyncFnOnce(&Client, &Publisher) -> Result<CollectionChange>,
     ) -> Result<()> {
         let whole = EditTarget { name: name.clone(), path: String::new(), is_folder: true };
+        let prepare = async |client: &Client, publisher: &Publisher| {
+            Ok((prepare(client, publisher).await?, Origin::New(<_>::default())))
+        };
         self.resume(console, &whole, None, prepare).await
     }
 
@@ -87,7 +90,7 @@ impl Publishing {
         console: Console,
         to: &EditTarget,
         from: Option<&Path>,
-        prepare: impl AsyncFnOnce(&Client, &Publisher) -> Result<CollectionChange>,
+        prepare: impl AsyncFnOnce(&Client, &Publisher) -> Result<(CollectionChange, Origin)>,
     ) -> Result<()> {
         let (grant, name) = (self.permission.grant()?, &to.name);
         ensure!(
@@ -109,9 +112,10 @@ impl Publishing {
                 client.read_or_mend((name, head), &client.record_publisher(grant.clone())?).await?;
             }
             let base = kept.or(start.base(client, name, head).await?);
-            let change = prepare(client, &publisher).await?;
-            let (version, summary, applied) =
-                self.publish(client, (&grant, &publisher), (name, base, &kept), &change).await?;
+            let (change, origin) = prepare(client, &publisher).await?;
+            let (version, summary, applied) = self
+                .publish(client, (&grant, &publisher), (name, base, &kept), (&change, &origin))
+                .await?;
             kept.set(Some(version.head()));
             let everywhere = outwait_gateways();
             mend(&change, &applied, &version, &publisher).await.with_context(|| {
@@ -130,7 +134,7 @@ impl Publishing {
         client: &Client,
         (grant, publisher): (&Grant, &Publisher),
         (name, base, kept): (&Name, Base, &KeptBase),
-        change: &CollectionChange,
+        (change, origin): (&CollectionChange, &Origin),
     ) -> Result<(CollectionVersion, Option<Summary>, Applied)> {
         let (reader, mut publisher, mut shown) = (client.reader(), publisher.clone(), None);
         let keeping = sectionstore_client::Attributes::keeping(&reader);
@@ -173,6 +177,7 @@ impl Publishing {
                     program()
                 );
             }
+            origin.ensure_whole_volumes((client, name), change, &applied, self.yes).await?;
             if shown.is_none() {
                 change.ensure_sensible(&reader, newest.as_ref(), &applied).await?;
                 warn_of_twins(&reader, old, found).await;

@@ -183,3 +183,39 @@ fn put_saves_nothing_from_before_a_redaction_nor_from_a_killed_run() -> Result<(
     guide.finish();
     Ok(())
 }
+
+#[test]
+fn a_published_volume_changes_as_a_whole_and_its_mirror_goes_back_as_it_is() -> Result<()> {
+    let network = Network::start(BINARY, "--nodes 5 --elders 4")?;
+    let shell = Shell::of(&network);
+    shell.script(&format!(
+        "{GREY}; mkdir v more; grey v/1.tif 100; grey v/2.tif 150; grey more/3.tif 200; grey black.tif 0
+         sectionstore prepare v; sectionstore prepare more; sectionstore put v --into sample/v --no-wait"
+    ))?;
+    for edit in [
+        "put black.tif --into sample/v/1.tif",
+        "rm sample/v/1.tif --yes",
+        "mv sample/v/1.tif sample/v/01.tif",
+        "cp sample/v/2.tif sample/v/1.tif",
+        "put more --into sample/v --add",
+        "put v --into sample/v --exclude 1.tif",
+    ] {
+        shell.refuses(edit, "a volume changes as a whole");
+    }
+    // As the refusal says.
+    let said = shell.script(
+        "sectionstore get sample/v -o copy; sectionstore prepare copy; cp black.tif copy/1.tif
+         sectionstore prepare copy; sectionstore put copy --into sample/v --no-wait
+         sectionstore restore sample@2/v/1.tif --no-wait 2>&1",
+    )?;
+    assert!(said.contains("warning: in the volume sample/v"), "{said}");
+    let link = shell.json("get sample --mirror mirror")?["link"].clone();
+    for path in ["mirror/sample/v", "mirror", "."] {
+        shell.refuses(&format!("prepare {path}"), "is a mirror");
+    }
+    shell.script("sectionstore put copy --into sample/v --no-wait")?;
+    assert_eq!(shell.json("put mirror/sample --into sample --no-wait")?["link"], link);
+    shell.script("cd mirror; sha256sum --quiet -c SHA256SUMS; rm ../copy/sheets.files/.note")?;
+    shell.refuses("put copy", "has lost its hidden .note");
+    Ok(())
+}

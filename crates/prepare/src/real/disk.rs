@@ -15,7 +15,7 @@ use sectionstore_os::durable::{self, Draft};
 
 use super::stamps::Stamps;
 use super::tools::Tools;
-use super::{MOST_BYTES, is_plain, probe};
+use super::{MIRROR, MOST_BYTES, is_plain, probe};
 use crate::names::{Kind, is_litter, join, split, upwards};
 use crate::{Facts, Folder, MADE, Product, Remark};
 
@@ -26,6 +26,8 @@ pub struct Disk<'a> {
     work: PathBuf,
     lock: Handle,
     stamps: Stamps,
+    /// Where replaced tables are kept.
+    tables: Option<PathBuf>,
     tools: &'a Tools,
     drafts: AtomicU64,
     /// Held while folders are made or removed, or the note grows.
@@ -61,7 +63,7 @@ pub fn list(top: &Path) -> io::Result<(Vec<String>, Vec<Remark>)> {
                     remarks.push(Remark::problem(&path, "has a name that is not UTF-8: rename it"))
                 }
                 Some(PREPARING) => files.push(join(&path, LOCK)),
-                Some(_) if kind.is_file() => files.push(path),
+                Some(name) if kind.is_file() || name == MIRROR => files.push(path),
                 Some(name) if is_litter(name) => {}
                 Some(_) if kind.is_dir() => folders.push(path),
                 Some(_) => remarks.push(Remark::problem(
@@ -98,7 +100,8 @@ impl<'a> Disk<'a> {
             return Err(busy());
         }
         let (stamps, drafts, changing) = (Stamps::load(root, cache), 0.into(), Mutex::new(()));
-        let disk = Self { root: root.into(), work, lock, stamps, tools, drafts, changing };
+        let tables = cache.map(|it| it.join("tables"));
+        let disk = Self { root: root.into(), work, lock, stamps, tables, tools, drafts, changing };
         disk.remove_drafts().map(|()| disk)
     }
 
@@ -229,5 +232,16 @@ impl Folder for Disk<'_> {
 
     fn remove(&self, path: &str) -> io::Result<()> {
         durable::remove(&self.root.join(path)).map(drop)
+    }
+
+    fn keep(&self, table: &[u8]) -> io::Result<Option<String>> {
+        let Some(folder) = &self.tables else { return Ok(None) };
+        let path = folder.join(format!("{:.16}.csv", crate::hash(table)));
+        let kept = sectionstore_os::create_private_dir(folder)
+            .and_then(|()| durable::replace(&path, table));
+        kept.map_err(|why| {
+            io::Error::new(why.kind(), format!("its table cannot be kept as {path:?}: {why}"))
+        })?;
+        Ok(Some(path.to_string_lossy().into()))
     }
 }

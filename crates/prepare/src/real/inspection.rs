@@ -9,14 +9,15 @@ use sectionstore_client::sheets::{BadTable, TABLE, Table};
 use sectionstore_client::spelling;
 
 use super::stamps::Stamps;
-use super::{MOST_BYTES, disk, read};
-use crate::names::{Kind, join};
+use super::{MIRROR, MOST_BYTES, disk, read};
+use crate::names::{Kind, join, split};
 use crate::note::{NOTE, Note};
 use crate::rows::is_output;
 use crate::volumes::Survey;
+use crate::{Checked, MADE};
 
 /// What is amiss in the volumes of a tree. Paths start from its top.
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub struct Inspection {
     /// The scans that have changed or gone since they were prepared.
     pub outdated: BTreeSet<String>,
@@ -26,6 +27,10 @@ pub struct Inspection {
     pub bad_tables: BTreeMap<String, BadTable>,
     /// The files that the other tables name, in their canonical spellings.
     pub named: BTreeSet<String>,
+    /// The folders of outputs that have lost their notes, so that nothing says whether those are outdated.
+    pub unnoted: BTreeSet<String>,
+    /// The notes that have been looked at.
+    pub checked: Checked,
 }
 
 /// A path may be readable and yet have no real one: below a folder that the user may not enter, or as `/dev/stdin`.
@@ -40,9 +45,16 @@ pub fn volume_around(path: &Path) -> Option<PathBuf> {
     nearest.filter(|it| *it != path).map(Path::to_owned)
 }
 
+/// The mirror that `path` lies in.
+pub fn mirror_around(path: &Path) -> Option<PathBuf> {
+    real_or_given(path).ancestors().find(|it| it.join(MIRROR).is_dir()).map(Path::to_owned)
+}
+
 /// Looks at the volumes that `survey` has found below `top`, and changes nothing there.
 pub fn inspect(top: &Path, survey: &Survey, cache: Option<&Path>) -> io::Result<Inspection> {
     let mut found = Inspection::default();
+    let made = survey.folders.iter().filter(|it| split(it).1 == MADE);
+    found.unnoted.extend(made.filter(|it| !top.join(split(it).0).join(NOTE).is_file()).cloned());
     for root in survey.folders.iter().filter(|it| top.join(it).join(NOTE).is_file()) {
         let folder = real_or_given(&top.join(root));
         let note = Note::parse(&read(&folder.join(NOTE), MOST_BYTES)?);
@@ -65,6 +77,7 @@ pub fn inspect(top: &Path, survey: &Survey, cache: Option<&Path>) -> io::Result<
         let doubts =
             note.doubts.iter().filter(|(path, it)| !files.contains(*path) || has(path, &it.hash));
         found.doubted.extend(doubts.map(|it| join(root, it.0)));
+        found.checked.0.insert(root.clone(), note);
         if !survey.tables.contains(root) {
             continue;
         }

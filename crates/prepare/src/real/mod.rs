@@ -17,9 +17,9 @@ use sectionstore_client::sheets::TABLE;
 use serde::Serialize;
 
 use self::disk::Disk;
-pub use self::inspection::{Inspection, inspect, volume_around};
+pub use self::inspection::{Inspection, inspect, mirror_around, volume_around};
 use self::tools::Tools;
-use crate::names::{Words, join, upwards};
+use crate::names::{Words, join, split, upwards};
 use crate::note::NOTE;
 use crate::update::{Counts, update};
 use crate::volumes::{self, BAG, Volume};
@@ -27,6 +27,9 @@ use crate::{Remark, Watcher};
 
 /// The limit for files that are read whole. The METS of 20,000 pages has some 30 MB.
 const MOST_BYTES: usize = 256 << 20;
+
+/// The folder in which a mirror keeps its notes.
+const MIRROR: &str = ".sectionstore-mirror";
 
 /// What a run has done.
 #[derive(Debug, Default, Serialize)]
@@ -53,6 +56,13 @@ pub fn prepare(
     let top = &disk::real_path(top)?;
     ensure_whole(top)?;
     let (paths, mut remarks) = disk::list(top)?;
+    let below = paths.iter().find(|it| split(it).1 == MIRROR).map(|it| top.join(split(it).0));
+    if let Some(mirror) = mirror_around(top).or(below) {
+        let why = format!(
+            "{mirror:?} is a mirror, whose files must not change: copy the volume out of it"
+        );
+        return Err(io::Error::other(why));
+    }
     let head =
         |path: &str, most: usize| read(&top.join(path), most.min(MOST_BYTES)).unwrap_or_default();
     let (mut volumes, more) = volumes::find(&paths, head);

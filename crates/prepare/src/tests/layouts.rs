@@ -217,3 +217,85 @@ fn a_pdf_beside_its_volumes_folder_is_named_and_becomes_no_second_volume() {
     assert_eq!(memory.run(), "Letters.pdf");
     assert!(!memory.all().contains_key("sheets.csv"));
 }
+
+#[test]
+fn two_series_whose_names_differ_in_a_word_for_a_form_stay_apart() {
+    for bag in ["", "data/"] {
+        let memory = Memory::of(&format!("{bag}{{Maps,Large_maps,Records,P,Q}}/1.tif"));
+        memory.set(&format!("{bag}Service records/1.jpg"), "another");
+        [bag].iter().filter(|it| !it.is_empty()).for_each(|_| memory.set("bagit.txt", ""));
+        assert_eq!(memory.run(), "");
+        let tables = tables(&memory);
+        let roots = tables.split_terminator("sheets.csv").map(|it| it.trim_matches([' ', '/']));
+        let rows = Vec::from_iter(roots.flat_map(|it| memory.rows(it)));
+        assert_eq!(rows.len(), 6, "{rows:?}");
+    }
+    let memory = Memory::of("PR1_{master,media}/1.tif");
+    assert_eq!((memory.run(), memory.rows("").len()), (String::new(), 1));
+}
+
+#[test]
+fn equal_numbers_alone_pair_nothing() {
+    let memory =
+        Memory::of("photo-{1,2}.tif donor-form-{1,2}.pdf pdf/deed-{1,2}.pdf list-{1,2}.txt");
+    assert_eq!(memory.run(), "");
+    assert_eq!(memory.rows(""), [1, 2].map(|it| format!("photo-{it}: photo-{it}.tif")));
+}
+
+#[test]
+fn a_second_part_gets_none_of_the_first_ones_texts() {
+    let memory = Memory::default();
+    memory.set("part1.tif", "a|b");
+    memory.set("register.pdf", "first|second");
+    memory.run();
+    memory.set("part2.tif", "c|d");
+    for _ in 0..2 {
+        assert_eq!(memory.run(), "");
+        let texts =
+            Vec::from_iter(memory.text("sheets.csv").lines().map(|it| it.contains("/texts/")));
+        assert_eq!(texts, [false, true, true, false, false]);
+    }
+}
+
+#[test]
+fn a_scan_that_mets_misses_is_not_taken_from_another_folder() {
+    for form in ["", "tif/"] {
+        let memory = Memory::of(&format!("January/{form}{{1,2}}.tif February/{form}1.tif"));
+        let hrefs = ["January", "February"]
+            .map(|of| [1, 2].map(|it| format!("file:///x/{of}/{form}{it}.tif")));
+        let hrefs = Vec::from_iter(hrefs.iter().flatten().map(|it| [&**it]));
+        memory.set("mets.xml", mets(&Vec::from_iter(hrefs.iter().map(|it| ("x", &it[..])))));
+        assert_eq!((memory.run(), memory.rows("").len()), ("mets.xml".into(), 3));
+    }
+}
+
+#[test]
+fn mets_of_a_kind_that_is_not_understood_is_refused() {
+    let good = mets(&[("1r", &["1.tif", "a/1.xml", "b/1.xml"])]);
+    let steps = good.replace("<file ", "<file USE='OCR-D-STEP' ");
+    for (bad, cause) in [(good.replace("href", "LOCREF"), "METS 1"), (steps, "OCR-D")] {
+        let memory = Memory::of("1.tif {a,b}/1.xml");
+        memory.set("mets.xml", bad);
+        let files = memory.all();
+        assert!(memory.try_run().unwrap()["mets.xml"].contains(cause));
+        assert_eq!(memory.all(), files);
+    }
+}
+
+#[test]
+fn a_volume_has_neither_its_digitisations_date_nor_its_first_pages_title() {
+    let dates = "<dmdSec><originInfo eventType='digitization'><dateIssued>2019</dateIssued></originInfo>\
+                 <originInfo><dateCreated>1742</dateCreated></originInfo></dmdSec>";
+    let text = mets(&[("COVER", &["1.tif"])]).replace("ORDERLABEL", "LABEL");
+    let memory = Memory::of("1.tif");
+    memory.set("mets.xml", text.replace(" LABEL='Burials'>", &format!(">{dates}")));
+    assert_eq!((memory.run(), memory.text("About.txt")), (String::new(), "Date: 1742\n".into()));
+}
+
+#[test]
+fn a_scan_is_shown_beside_its_recording_and_a_scanners_notes_are_not_its_transcript() {
+    let memory = Memory::of("1.{tif,wav,tif.xml,hocr}");
+    assert_eq!(memory.run(), "");
+    assert_eq!(memory.rows(""), ["1: 1.tif 1.hocr 1.wav 1.tif.xml"]);
+    assert!(memory.text("sheets.csv").contains("1,sheets.files/images/1.tif.jpg"));
+}

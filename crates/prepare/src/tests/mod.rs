@@ -1,6 +1,7 @@
 //! Runs in memory. A scan's bytes are its pages' words with `|` between them, and an output quotes its page.
 
 mod layouts;
+mod marks;
 mod model;
 mod redactions;
 mod tables;
@@ -23,6 +24,8 @@ struct Memory {
     /// How many more changes are made before the run is killed.
     fuse: Mutex<Option<usize>>,
     remarks: Mutex<Vec<Remark>>,
+    /// The tables that runs have replaced.
+    kept: Mutex<Vec<Vec<u8>>>,
     /// For the next run.
     keeps_named: Mutex<bool>,
 }
@@ -163,5 +166,10 @@ impl Folder for Within<'_> {
 
     fn remove(&self, path: &str) -> io::Result<()> {
         self.0.change(|files| _ = files.remove(&join(self.1, path)), |_| {})
+    }
+
+    fn keep(&self, table: &[u8]) -> io::Result<Option<String>> {
+        self.0.kept.lock().unwrap().push(table.into());
+        Ok(None)
     }
 }

@@ -27,6 +27,8 @@ struct Model {
     /// Those that have been changed or renamed since a run has ended. Both at once make a scan a new one.
     touched: BTreeSet<usize>,
     is_settled: bool,
+    /// Whether a master has got another number of pages while some had no row, or a retouched picture.
+    has_unknown_pages: bool,
 }
 
 impl Model {
@@ -36,7 +38,13 @@ impl Model {
     }
 
     fn save(&mut self, scan: usize, path: String, pages: usize) {
-        let words = Vec::from_iter((0..pages).map(|_| format!("word{}", self.next())));
+        // All its pages change, or some are added or removed at its end. `marks` has the other changes.
+        let old = self.scans.get(&scan).map(|it| it.1.clone()).filter(|it| it.len() != pages);
+        self.has_unknown_pages |= old.is_some()
+            && (self.taken_out.iter().any(|it| it.0 == scan)
+                || self.retouched.iter().any(|it| it.contains(&path)));
+        let new = std::iter::repeat_with(|| format!("word{}", self.next()));
+        let words = Vec::from_iter(old.into_iter().flatten().chain(new).take(pages));
         self.memory.set(&path, words.join("|"));
         self.scans.insert(scan, (path, words));
         self.edited.retain(|it| it.0.0 != scan || it.0.1 <= pages);
@@ -146,6 +154,12 @@ impl Model {
             assert!(problems.contains_key(TABLE));
             return self.memory.set(TABLE, table);
         }
+        if problems.get(TABLE).is_some_and(|it| it.contains("might land")) {
+            // A page without a picture of ours cannot be known again. Staff see that the table is right.
+            assert!(self.has_unknown_pages);
+            *self.memory.keeps_named.lock().unwrap() = true;
+            return self.run(None);
+        }
         let (rows, places) = self.rows();
         let pages =
             self.scans.iter().flat_map(|(scan, it)| (1..=it.1.len()).map(|page| (*scan, page)));
@@ -187,6 +201,7 @@ impl Model {
         told.iter().for_each(|path| _ = self.memory.take(path));
         self.is_settled = told.is_empty() && files.contains_key(TABLE);
         self.touched.clear();
+        self.has_unknown_pages = false;
     }
 }
 

@@ -151,3 +151,47 @@ fn a_pdf_that_mets_names_is_a_form_of_the_sheets_of_that_mets() {
     let has_it = memory.rows("").into_iter().map(|it| it.ends_with("issue.pdf"));
     assert_eq!(Vec::from_iter(has_it), [true, true, false, false]);
 }
+
+#[test]
+fn an_original_that_is_kept_beside_its_redaction_is_named_and_never_shown() {
+    for (copy, is_later) in
+        ["originals/2.tif", "2_orig.tif", "2 - Copy.tif"].into_iter().zip([false, true, false])
+    {
+        let memory = Memory::of("{1,2,3}.tif");
+        memory.run();
+        memory.set("2.tif", "redacted");
+        if is_later {
+            assert_eq!(memory.run(), "");
+        }
+        memory.set(copy, "2.tif");
+        assert_eq!([memory.run(), memory.run()], [copy; 2]);
+        assert!(!memory.all().values().any(|it| it.ends_with(b"Image 2.tif")));
+        memory.take(copy);
+        assert_eq!(memory.run(), "");
+    }
+}
+
+#[test]
+fn texts_that_stay_behind_in_a_renumbering_are_named() {
+    let memory = Memory::of("tif/{1,2}.tif ocr/{1,2}.txt");
+    memory.run();
+    rename(&memory, "tif/2.tif", "tif/3.tif");
+    memory.set("tif/2.tif", "found later");
+    assert_eq!(memory.run(), "ocr/2.txt");
+}
+
+#[test]
+fn a_redaction_reaches_texts_in_any_folder_and_that_of_the_whole_volume() {
+    let memory =
+        prepared("tif/{1,2,3}.tif Volltext/{1,2}.txt json/2.json {all,fulltext,notes}.txt");
+    assert_eq!(memory.rows("")[0], "1: tif/1.tif Volltext/1.txt all.pdf all.txt fulltext.txt");
+    memory.set("tif/2.tif", "redacted");
+    assert_eq!(memory.run(), "Volltext/2.txt all.pdf all.txt fulltext.txt json/2.json");
+}
+
+#[test]
+fn the_volumes_pdf_is_named_when_the_table_goes_with_a_master() {
+    let memory = prepared("{1,2,3}.tif");
+    [TABLE, "2.tif"].iter().for_each(|it| _ = memory.take(it));
+    assert_eq!(memory.run(), "all.pdf");
+}

@@ -1,6 +1,7 @@
 //! Tables that staff have written or edited.
 
 use super::{Memory, TABLE};
+use crate::rows::Rows;
 
 const HEADER: &str = "label,image,thumbnail,master,text";
 
@@ -74,4 +75,67 @@ fn labels_outlast_a_time_in_which_all_scans_are_away() {
     assert!(memory.all().keys().all(|it| !it.ends_with(".jpg")));
     scans.iter().for_each(|it| memory.set(it.0, it.1));
     assert_eq!((memory.run(), &memory.all()[TABLE]), (String::new(), &files[TABLE]));
+}
+
+fn labelled(memory: &Memory) {
+    memory.run();
+    let mut rows = Rows::parse(&memory.all()[TABLE]).unwrap();
+    rows.rows.iter_mut().zip(1..).for_each(|(row, number)| row.sheet.label = format!("L{number}"));
+    memory.set(TABLE, rows.write().unwrap());
+}
+
+#[test]
+fn a_master_that_is_saved_with_few_of_its_pages_costs_no_row() {
+    let whole = Vec::from_iter((1..=40).map(|it| it.to_string())).join("|");
+    for (short, cause) in [("black", "had 40 pages and has 1"), ("1|3|4", "would lose 37 rows")] {
+        let memory = Memory::default();
+        memory.set("book.tif", &whole);
+        labelled(&memory);
+        let table = memory.text(TABLE);
+        memory.set("book.tif", short);
+        for _ in 0..2 {
+            assert!(memory.try_run().unwrap()[TABLE].contains(cause));
+        }
+        memory.set("book.tif", &whole);
+        assert_eq!((memory.run(), memory.text(TABLE)), (String::new(), table));
+    }
+}
+
+#[test]
+fn equal_pages_keep_their_labels_and_the_replaced_table_is_kept() {
+    let memory = Memory::default();
+    memory.set("book.pdf", "a|blank|b|blank|c|blank");
+    labelled(&memory);
+    let table = memory.all()[TABLE].clone();
+    memory.set("book.pdf", "a|blank|b|c|blank");
+    assert_eq!(memory.run(), "");
+    assert_eq!(memory.rows(""), [1, 2, 3, 5, 6].map(|it| format!("L{it}: book.pdf")));
+    assert_eq!(*memory.kept.lock().unwrap(), [table]);
+}
+
+#[test]
+fn a_table_that_staff_have_renumbered_too_is_not_renumbered_again() {
+    for (files, rows) in [("a|new|b|c", "L1 new L2 L3"), ("a|c", "L1 L3")] {
+        let memory = Memory::default();
+        (1..).zip(["a", "b", "c"]).for_each(|(n, it)| memory.set(&format!("{n}.tif"), it));
+        labelled(&memory);
+        memory.take("3.tif");
+        (1..).zip(files.split('|')).for_each(|(n, it)| memory.set(&format!("{n}.tif"), it));
+        let lines = (1..).zip(rows.split(' ')).map(|(n, it)| format!("\n{it},,,{n}.tif,"));
+        memory.set(TABLE, HEADER.to_owned() + &String::from_iter(lines));
+        assert_eq!(memory.run(), "");
+        let right = (1..).zip(rows.split(' ')).map(|(n, it)| format!("{it}: {n}.tif"));
+        assert_eq!(memory.rows(""), Vec::from_iter(right));
+    }
+}
+
+#[test]
+fn a_page_that_a_spreadsheet_has_given_decimals_is_that_page() {
+    let memory = Memory::default();
+    memory.set("book.tif", "a|b");
+    memory.set(TABLE, format!("{HEADER},page in master\nB,,,book.tif,,2.0\nA,,,book.tif,,1.0"));
+    assert_eq!(memory.run(), "");
+    assert!(memory.text(TABLE).contains("B,sheets.files/images/book.tif.0002.jpg"));
+    memory.set(TABLE, format!("{HEADER},page in master\nB,,,book.tif,,two"));
+    assert_eq!(memory.run(), TABLE);
 }

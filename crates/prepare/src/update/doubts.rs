@@ -12,6 +12,8 @@ use super::Run;
 use crate::names::{Kind, Words, split, stem};
 use crate::note::{self, Doubt, Entry, NOTE};
 
+const OR_KEEP: &str = "or if it may be published, run prepare again with --keep-named";
+
 /// Files of which each may show what the others do, and those of them whose change is a reason to ask.
 struct Group<'a> {
     forms: Vec<&'a str>,
@@ -19,43 +21,67 @@ struct Group<'a> {
 }
 
 impl Run<'_> {
-    /// Names and notes the doubts, and gives their entries. `sheets` are those of the old table and of the new.
-    pub(super) fn doubt(&self, sheets: &[&Sheet], wholes: &[String]) -> io::Result<Vec<Entry>> {
-        let (seen, files) = (&self.note.seen, &self.volume.files);
-        let hash = |path: &str| self.folder.examine(path).ok().map(|it| it.hash);
-        let mut arrivals = None;
-        // Where a file that had this hash is now. One that cannot be read may well be as it was.
-        let mut find = |path: &str, old: &str| match files.get(path) {
-            Some(path) => hash(path).is_none_or(|it| it == old).then_some(path),
-            None => {
-                let new = files.iter().filter(|it| seen.get(*it).is_none_or(|it| it.listed == 0));
-                let new = || HashMap::<_, _>::from_iter(new.filter_map(|it| Some((hash(it)?, it))));
-                arrivals.get_or_insert_with(new).get(old).copied()
-            }
-        };
+    /// Names and notes the doubts, and gives their entries. The table has had the `old` sheets, and is to have the `new`.
+    pub(super) fn doubt(
+        &self,
+        (old, new): (&[Sheet], &[&Sheet]),
+        wholes: &[String],
+    ) -> io::Result<Vec<Entry>> {
+        let (seen, files, same) = (&self.note.seen, &self.volume.files, &self.moves.same);
         let mut doubts = BTreeMap::new();
         for (path, doubt) in self.note.doubts.iter().filter(|_| !self.keeps_named) {
-            doubts.extend(find(path, &doubt.hash).map(|it| (it, doubt.clone())));
+            let is_as_it_was =
+                |it: &&String| self.hashes.get(*it).is_none_or(|it| *it == doubt.hash);
+            let renamed = || {
+                let mut all = self.hashes.iter().filter(|it| *it.1 == doubt.hash).map(|it| it.0);
+                all.find(|it| seen.get(*it).is_none_or(|it| it.hash != doubt.hash))
+            };
+            doubts.extend(
+                files.get(path).filter(is_as_it_was).or_else(renamed).map(|it| (it, doubt.clone())),
+            );
         }
-        let now =
-            HashMap::<_, _>::from_iter(seen.iter().map(|it| (&**it.0, find(it.0, &it.1.hash))));
-        // To redact a doubted form is an answer, and no new reason.
-        let is_a_reason =
-            |it: &&&str| now.get(**it) == Some(&None) && !self.note.doubts.contains_key(**it);
-        for Group { forms, scans } in self.groups(sheets, wholes) {
-            let Some(scan) = scans.iter().find(is_a_reason) else { continue };
-            for (form, path) in forms.iter().filter_map(|it| Some((*it, (*now.get(it)?)?))) {
-                let doubt = || Doubt { hash: seen[form].hash.clone(), scan: scan.to_string() };
-                doubts.entry(path).or_insert_with(doubt);
+        let mut rows = HashMap::<_, HashSet<_>>::new();
+        for (at, sheet) in new.iter().enumerate() {
+            sheet.forms().for_each(|it| _ = rows.entry(it.1).or_default().insert(at));
+        }
+        // Whether the scan is still there, and has not left the form to another scan that has taken its name.
+        let is_with = |scan: &str, form: &str| {
+            same.get(scan).is_some_and(|now| {
+                let rows = rows.get(&**now).zip(rows.get(form));
+                now == scan || !files.contains(scan) || rows.is_none_or(|(a, b)| !a.is_disjoint(b))
+            })
+        };
+        // After a renumbering, the names in the new rows are not those that the note has seen.
+        let later = new.iter().copied().filter(|_| !self.moves.is_shuffled || old.is_empty());
+        for Group { forms, scans } in self.groups(&Vec::from_iter(old.iter().chain(later)), wholes)
+        {
+            for (form, path) in forms.iter().filter_map(|it| Some((*it, same.get(*it)?))) {
+                // To redact a doubted form is an answer, and no new reason.
+                let is_a_reason = |it: &&&str| {
+                    seen.contains_key(**it)
+                        && !self.note.doubts.contains_key(**it)
+                        && !is_with(it, path)
+                };
+                if let Some(scan) = scans.iter().find(is_a_reason) {
+                    let doubt = || Doubt { hash: seen[form].hash.clone(), scan: scan.to_string() };
+                    doubts.entry(path).or_insert_with(doubt);
+                }
             }
         }
+        doubts.retain(|path, _| !self.originals.contains_key(*path));
         for (path, Doubt { scan, .. }) in &doubts {
             let what = if files.contains(scan) { "changed" } else { "gone" };
             let text = format!(
-                "is as it was, while {scan:?} has {what}. Redact or delete this too, or if it may be \
-                 published, run prepare again with --keep-named"
+                "is as it was, while {scan:?} has {what}. Redact or delete this too, {OR_KEEP}"
             );
             self.problem(path, text);
+        }
+        for (path, scan) in &self.originals {
+            let text = format!(
+                "is what {scan:?} was before it changed. Move it out of the volume, {OR_KEEP}"
+            );
+            self.problem(path, text);
+            doubts.insert(path, Doubt { hash: self.hashes[path].clone(), scan: scan.clone() });
         }
         let entry =
             |(path, doubt): (&&String, &Doubt)| Entry::Doubted((*path).clone(), doubt.clone());

@@ -1,14 +1,17 @@
 //! One run in one volume. Its order makes a kill harmless at any point:
 //!
 //! 1. Outputs whose source has changed or gone are removed. That needs only the note, so a bad table cannot stop it.
-//! 2. The rows are decided. A bad table or METS ends the run here. Then the [`doubts`] are noted.
+//! 2. The rows are decided. A bad table or METS ends the run here, and so do rows that cannot be [followed](following).
+//!    Then the [`doubts`] are noted.
 //! 3. What the rows lack is made, and outputs that no row needs are removed.
 //! 4. The table is written, and then the note.
 //!
 //! A file is removed or replaced only if it has the hash that the note has for it. The one exception is a table that
-//! staff have edited, which is rewritten with their edits if its files have changed.
+//! staff have edited, which is rewritten with their edits if its files have changed. The old one is then kept
+//! outside the volume.
 
 mod doubts;
+mod following;
 mod outputs;
 mod wholes;
 
@@ -19,6 +22,7 @@ use std::sync::Mutex;
 use rayon::prelude::*;
 use sectionstore_client::sheets::{ABOUT, About, BadTable, Sheet, TABLE, Table};
 
+use crate::moves::{Hashes, Moves};
 use crate::names::{Kind, upwards};
 use crate::note::{self, Entry, Made, NOTE, Note, Seen};
 use crate::propose::{Proposal, propose};
@@ -44,15 +48,20 @@ struct Stock {
     /// Those whose sources are as they were, each with its entry and its present hash.
     current: BTreeMap<String, (Made, String)>,
     /// Those that we may neither use nor change, with any entry.
-    barred: BTreeMap<String, Option<Made>>,
+    barred: BTreeMap<String, Option<(Made, String)>>,
     counts: Counts,
 }
 
 struct Run<'a> {
     folder: &'a dyn Folder,
-    volume: &'a Volume,
+    /// After the sweep it lacks the `originals`.
+    volume: Volume,
     watcher: &'a dyn Watcher,
     note: Note,
+    hashes: Hashes,
+    moves: Moves,
+    /// The copies that staff have kept of replaced files, each with that file. Nothing is made of them.
+    originals: BTreeMap<String, String>,
     keeps_named: bool,
     stock: Mutex<Stock>,
 }
@@ -66,9 +75,17 @@ pub fn update(
 ) -> io::Result<Counts> {
     let noted = folder.read(NOTE)?.unwrap_or_default();
     let note = Note::parse(&noted);
-    let run = Run { folder, volume, watcher, note, keeps_named, stock: Mutex::default() };
+    let (hashes, moves, originals, stock) = Default::default();
+    let volume = volume.clone();
+    let mut run =
+        Run { folder, volume, watcher, note, hashes, moves, originals, keeps_named, stock };
     run.sweep()?;
-    if let Some(entries) = run.renew()? {
+    let table = folder.read(TABLE)?;
+    run.note.go_with(table.as_deref().unwrap_or_default());
+    run.find_moves();
+    let renewed = run.renew(table);
+    run.name_barred();
+    if let Some(entries) = renewed? {
         match note::lines(entries) {
             new if new.is_empty() => folder.remove(NOTE)?,
             new if new != noted => folder.write(NOTE, &new)?,
@@ -87,14 +104,27 @@ impl Run<'_> {
         self.watcher.remark(Remark::problem(path, text));
     }
 
-    /// Gives the new note, unless the table or METS is refused.
-    fn renew(&self) -> io::Result<Option<Vec<Entry>>> {
+    fn find_moves(&mut self) {
+        let (note, files) = (&self.note, &self.volume.files);
+        let may_be_a_form = |it: &&String| {
+            !note.seen.is_empty() && (Kind::of(it) != Kind::Unknown || note.seen.contains_key(*it))
+        };
+        // A form that cannot be read is named when its row is decided.
+        let hash = |it: &String| Some((it.clone(), self.folder.examine(it).ok()?.hash));
+        self.hashes = files.par_iter().filter(may_be_a_form).filter_map(hash).collect();
+        self.moves = Moves::find(&note.seen, files, &self.hashes);
+        self.originals = self.moves.originals(note, &self.hashes);
+        self.originals.retain(|path, _| !(self.keeps_named && note.doubts.contains_key(path)));
+        self.volume.files.retain(|it| !self.originals.contains_key(it));
+    }
+
+    /// Gives the new note, unless the `old` table or METS is refused.
+    fn renew(&self, old: Option<Vec<u8>>) -> io::Result<Option<Vec<Entry>>> {
         let is_unlisted = |it: &str| self.volume.unlisted.iter().any(|of| of == it);
         if self.note.seen.keys().any(|it| upwards(it).any(is_unlisted)) {
             self.problem(TABLE, "is left as it is, as some of its files cannot be reached");
             return Ok(None);
         }
-        let old = self.folder.read(TABLE)?;
         let edited = old.as_ref().filter(|it| !self.note.has_written(TABLE, it));
         let edited = edited.map(|it| match Rows::parse(it) {
             Err(BadTable::Empty) => Ok(Rows::default()),
@@ -112,25 +142,32 @@ impl Run<'_> {
         };
         let about = self.write_about(&proposal.about)?;
         let earlier = Table::parse(old.as_deref().unwrap_or_default()).unwrap_or_default().sheets;
-        let Some((mut rows, known, wholes)) = self.decide(proposal, staffs, &earlier) else {
+        let staffs = staffs.zip(old.as_deref());
+        let Some((mut rows, known, wholes)) = self.decide(proposal, staffs, &earlier)? else {
             return Ok(None);
         };
-        let sheets = Vec::from_iter(earlier.iter().chain(rows.rows.iter().map(|it| &it.sheet)));
-        let doubts = self.doubt(&sheets, &wholes)?;
+        let sheets = Vec::from_iter(rows.rows.iter().map(|it| &it.sheet));
+        let doubts = self.doubt((&earlier, &sheets), &wholes)?;
         if let Err(why) =
             rows.write().map(drop).or_else(|why| rows.rows.is_empty().then_some(()).ok_or(why))
         {
             self.problem(TABLE, format!("cannot be written, as {why}"));
             return Ok(None);
         }
-        self.fill(&mut rows, &known)?;
+        self.fill(&mut rows, &known, &earlier)?;
         let table = match (&edited, rows.rows.is_empty()) {
             (Some(edited), _) if *edited == rows => old.clone(),
             (Some(_), true) => Some(b"label,image,thumbnail,master,text\n".into()),
             (None, true) => None,
             _ => Some(rows.write().map_err(io::Error::other)?),
         };
-        let seen = self.foresee(&known)?;
+        if let Some(old) = old.as_ref().filter(|_| edited.is_some() && old != table) {
+            let kept = self.folder.keep(old)?;
+            let text =
+                kept.map(|it| format!("is brought up to date, and the old one is kept as {it:?}"));
+            text.into_iter().for_each(|it| self.watcher.remark(Remark::notice(TABLE, it)));
+        }
+        let seen = self.foresee(&known, table.as_deref().unwrap_or_default())?;
         let written = table
             .as_ref()
             .filter(|_| edited.is_none())
@@ -138,7 +175,7 @@ impl Run<'_> {
         self.replace(TABLE, (old, table), written.clone())?;
         let mut stock = self.stock();
         stock.counts.sheets = rows.rows.len();
-        let barred = stock.barred.iter().filter_map(|(path, it)| Some((path, it.as_ref()?)));
+        let barred = stock.barred.iter().filter_map(|(path, it)| Some((path, &it.as_ref()?.0)));
         let made = stock.current.iter().map(|(path, it)| (path, &it.0)).chain(barred);
         let made = made.map(|(path, it)| Entry::Made(path.clone(), it.clone()));
         Ok(Some(about.into_iter().chain(written).chain(seen).chain(doubts).chain(made).collect()))
@@ -156,7 +193,7 @@ impl Run<'_> {
             };
             Some((&**path, read(path).map_err(refuse).ok()?))
         }));
-        let mut proposal = propose(self.volume, &parsed.into_iter().collect::<Option<Vec<_>>>()?);
+        let mut proposal = propose(&self.volume, &parsed.into_iter().collect::<Option<Vec<_>>>()?);
         // One name that a table cannot hold must not cost the whole volume its table.
         proposal.sheets.retain(|sheet| {
             let fits = Table { sheets: vec![sheet.clone()] }.write();
@@ -178,12 +215,14 @@ impl Run<'_> {
     fn decide(
         &self,
         Proposal { sheets, mut remarks, loose, .. }: Proposal,
-        staffs: Option<Rows>,
+        staffs: Option<(Rows, &[u8])>,
         earlier: &[Sheet],
-    ) -> Option<(Rows, Known, Vec<String>)> {
+    ) -> io::Result<Option<(Rows, Known, Vec<String>)>> {
         let files = &self.volume.files;
         let mut wanted = BTreeSet::from_iter(sheets.iter().flat_map(Sheet::forms).map(|it| it.1));
-        wanted.extend(staffs.iter().flat_map(Rows::paths).filter(|it| files.contains(*it)));
+        let named = staffs.iter().flat_map(|it| it.0.paths());
+        let heirs = named.flat_map(|it| files.get(it).into_iter().chain(self.moves.heir(it)));
+        wanted.extend(heirs.map(|it| &**it));
         let share = READING / wanted.len() as f64;
         let examine = |path: &&str| {
             let facts = self.folder.examine(path).inspect(|_| self.watcher.advance(share));
@@ -200,8 +239,9 @@ impl Run<'_> {
             .into_iter()
             .filter(|it| Kind::of(it) == Kind::Pdf && !files.contains(*it));
         let paths = Vec::from_iter(wholes.keys().cloned().chain(gone.map(String::from)));
-        if let Some(mut staffs) = staffs {
-            let dropped = staffs.merge(rows, (files, &known, &paths), &self.note.seen);
+        if let Some((mut staffs, table)) = staffs {
+            let Some(course) = self.follow((&staffs, table), &known)? else { return Ok(None) };
+            let dropped = staffs.merge(rows, (&known, &paths), (&self.note.seen, &course));
             if dropped.len() > MOST_DROPPED {
                 let why = format!(
                     "would lose {} rows, from {:?} on, as their scans have gone: put those back, or \
@@ -210,14 +250,13 @@ impl Run<'_> {
                     dropped[0]
                 );
                 self.problem(TABLE, why);
-                return None;
+                return Ok(None);
             }
             rows = staffs;
             // What staff have taken out stays out.
-            let is_new =
-                |path| self.note.seen.get(path).is_none_or(|it| it.listed == 0 || it.has_gone);
+            let is_new = |path| !self.note.seen.contains_key(path);
             wholes.iter().filter(|it| is_new(it.0)).for_each(|it| wholes::state(&mut rows, it));
-            self.extend(&mut rows, &wholes, earlier, &known);
+            self.extend(&mut rows, &wholes, earlier, &course);
             let named = rows.paths();
             // Their table has the last word on the pages.
             remarks.retain(|it| !named.contains(&*it.path) && !self.volume.mets.contains(&it.path));
@@ -232,32 +271,31 @@ impl Run<'_> {
             wholes.iter().for_each(|it| wholes::state(&mut rows, it));
         }
         remarks.into_iter().for_each(|it| self.watcher.remark(it));
-        Some((rows, known, paths))
+        Ok(Some((rows, known, paths)))
     }
 
-    /// Notes that files come and go before the table says so. Else, after a kill, a file that the table names could
-    /// seem to be a typing error, or one that it lacks to be taken out by staff. Gives the entries for afterwards.
-    fn foresee(&self, known: &Known) -> io::Result<Vec<Entry>> {
-        let (old, mut before, mut after) = (&self.note.seen, Vec::new(), Vec::new());
-        for path in BTreeSet::from_iter(old.keys().chain(known.keys())) {
-            let entry = |seen| Entry::Seen(path.clone(), seen);
-            if !self.volume.files.contains(path) {
-                before.extend(old.get(path).map(|it| entry(Seen { has_gone: true, ..it.clone() })));
-            } else if let Some(facts) = known.get(path) {
-                let old = old.get(path).filter(|it| !it.has_gone);
-                let listed = pages(known, path).or(old.map(|it| it.listed)).unwrap_or(1);
-                let seen =
-                    |listed| entry(Seen { hash: facts.hash.clone(), listed, has_gone: false });
-                before.extend(
-                    old.map_or(Some(0), |it| (it.listed > listed).then_some(listed)).map(seen),
-                );
-                after.push(seen(listed));
-            }
+    /// Notes what is seen once the `table` is written, and gives the entries for afterwards.
+    fn foresee(&self, known: &Known, table: &[u8]) -> io::Result<Vec<Entry>> {
+        let (old, mut seen) = (&self.note.seen, BTreeMap::new());
+        // What cannot be read now may well be as it was.
+        seen.extend(self.moves.same.iter().map(|(path, now)| (now.clone(), old[path].clone())));
+        seen.retain(|path, _| known.contains_key(path) || !self.hashes.contains_key(path));
+        for (path, facts) in known {
+            let listed = pages(known, path).or(old.get(path).map(|it| it.listed)).unwrap_or(1);
+            seen.insert(path.clone(), Seen { hash: facts.hash.clone(), listed });
         }
-        if !before.is_empty() {
-            self.folder.append(NOTE, &note::lines(before))?;
+        let gone =
+            old.iter().filter(|(path, it)| seen.get(*path).is_none_or(|now| now.hash != it.hash));
+        let gone =
+            BTreeSet::from_iter(gone.map(|(path, it)| (note::name_mark(path), it.hash.clone())));
+        let entry = |(name, hash): &(String, String)| Entry::Former(name.clone(), hash.clone());
+        if seen != *old {
+            let next = Entry::Next(hash(table), seen.clone());
+            self.folder.append(NOTE, &note::lines(gone.iter().map(entry).chain([next])))?;
         }
-        Ok(after)
+        let former =
+            Vec::from_iter(self.note.former.union(&gone).filter(|_| !seen.is_empty()).map(entry));
+        Ok(seen.into_iter().map(|(path, it)| Entry::Seen(path, it)).chain(former).collect())
     }
 
     /// Gives the entry of `About.txt`, if it is ours.

@@ -1,9 +1,10 @@
 //! Removing the outputs that are outdated, and making those that rows lack.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io;
 
 use rayon::prelude::*;
+use sectionstore_client::sheets::Sheet;
 
 use super::{READING, Run};
 use crate::names::{self, Kind, is_litter, split};
@@ -48,20 +49,36 @@ impl Run<'_> {
             self.folder.remove(path)?;
             self.stock().counts.removed += 1;
         } else {
-            self.problem(
-                path,
-                format!(
-                    "is outdated, but has been changed since it was made from {:?}: delete it",
-                    made.source
-                ),
-            );
-            self.stock().barred.insert(path.into(), Some(made.clone()));
+            self.stock().barred.insert(path.into(), Some((made.clone(), hash.into())));
         }
         Ok(())
     }
 
-    /// Puts outputs into the empty cells.
-    pub(super) fn fill(&self, rows: &mut Rows, known: &Known) -> io::Result<()> {
+    /// Names the outdated outputs that staff have changed. Until now, the source of one may have been made again.
+    pub(super) fn name_barred(&self) {
+        for (path, barred) in &self.stock().barred {
+            if let Some((Made { source, .. }, _)) = barred {
+                self.problem(path, format!("is outdated, but has been changed since it was made from {source:?}: delete it"));
+            }
+        }
+    }
+
+    /// Puts outputs into the empty cells. The table has had the `earlier` sheets.
+    pub(super) fn fill(&self, rows: &mut Rows, known: &Known, earlier: &[Sheet]) -> io::Result<()> {
+        // A file that the pages of several masters share does not say whose text it has, unless it has done so before.
+        let mut masters = HashMap::<_, HashSet<_>>::new();
+        for Row { sheet, .. } in &rows.rows {
+            for other in &sheet.others {
+                masters.entry(other.clone()).or_default().insert(sheet.master.clone());
+            }
+        }
+        let had = HashSet::<_>::from_iter(earlier.iter().map(|it| (&it.master, &it.text)));
+        let is_its_own = |source: &String, master: &Option<String>, page| {
+            let text = Some(path_of(Product::Text, source, page));
+            masters.get(source).is_none_or(|it| it.len() == 1)
+                || had.contains(&(master, &text))
+                    && text.is_some_and(|it| self.stock().current.contains_key(&it))
+        };
         let named = rows.paths();
         for (path, facts) in known.iter().filter(|it| named.contains(&**it.0)) {
             if let Err(why) = &facts.pages {
@@ -77,7 +94,7 @@ impl Run<'_> {
             });
         for rows in [first, later] {
             rows.into_par_iter().with_max_len(1).try_for_each(|row| {
-                self.fill_row(row, known).inspect(|()| self.watcher.advance(share))
+                self.fill_row(row, known, &is_its_own).inspect(|()| self.watcher.advance(share))
             })?;
         }
         let used = HashSet::<_>::from_iter(
@@ -88,7 +105,12 @@ impl Run<'_> {
         unused.iter().try_for_each(|(path, (made, hash))| self.discard(path, made, hash))
     }
 
-    fn fill_row(&self, Row { sheet, page, .. }: &mut Row, known: &Known) -> io::Result<()> {
+    fn fill_row(
+        &self,
+        Row { sheet, page, .. }: &mut Row,
+        known: &Known,
+        is_its_own: &impl Fn(&String, &Option<String>, Option<usize>) -> bool,
+    ) -> io::Result<()> {
         if sheet.master.is_none() {
             sheet.master = sheet.image.take_if(|it| Kind::of(it) >= Kind::Scan);
         }
@@ -124,7 +146,9 @@ impl Run<'_> {
         let count = sheet.master.as_ref().and_then(|it| pages(known, it)).unwrap_or(1);
         let has_the_text = |it: &&String| {
             let is_plain = page.is_some() && names::extension(it).eq_ignore_ascii_case("txt");
-            (is_plain || Kind::of(it) == Kind::Pdf) && pages(known, it) == Some(count)
+            (is_plain || Kind::of(it) == Kind::Pdf)
+                && pages(known, it) == Some(count)
+                && is_its_own(it, &sheet.master, *page)
         };
         // A PDF of OCR loses the lines of the plain text.
         let sources = sheet.master.iter().chain(&sheet.others).filter(has_the_text);
@@ -143,15 +167,20 @@ impl Run<'_> {
     }
 
     /// The path of an output, which is made unless it is there. None if it cannot be, and staff are told why.
-    fn obtain(
+    pub(super) fn obtain(
         &self,
         product: Product,
         (name, number): (&str, Option<usize>),
         (source, facts, page): (&str, &Facts, Option<usize>),
     ) -> io::Result<Option<String>> {
-        let number = number.map(|it| format!(".{it:04}")).unwrap_or_default();
-        let end = if product == Product::Text { "txt" } else { "jpg" };
-        let path = format!("{}{name}{number}.{end}", folder_of(product));
+        let path = path_of(product, name, number);
+        let barred = self.stock().barred.get(&path).cloned().flatten();
+        if let Some(again) =
+            barred.filter(|it| it.0.source == source && it.0.source_hash == facts.hash)
+        {
+            self.stock().barred.remove(&path);
+            self.stock().current.insert(path.clone(), again);
+        }
         if self.stock().current.contains_key(&path) {
             return Ok(Some(path));
         } else if self.stock().barred.contains_key(&path) || facts.pages.is_err() {
@@ -180,6 +209,13 @@ impl Run<'_> {
         stock.counts.made += 1;
         Ok(Some(path))
     }
+}
+
+/// Of the output for the file `name`, or for its page with this `number`.
+pub fn path_of(product: Product, name: &str, number: Option<usize>) -> String {
+    let number = number.map(|it| format!(".{it:04}")).unwrap_or_default();
+    let end = if product == Product::Text { "txt" } else { "jpg" };
+    format!("{}{name}{number}.{end}", folder_of(product))
 }
 
 fn folder_of(product: Product) -> String {

@@ -1,4 +1,4 @@
-//! PDFs that hold a whole volume, or a whole issue in a bag. Each is a form of all those sheets, so that a takedown
+//! PDFs and texts that hold a whole volume, or a whole issue in a bag. Each is a form of all those sheets, so that a takedown
 //! or a redaction of any of them reaches it.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -7,8 +7,8 @@ use sectionstore_client::sheets::{MOST_FORMS, Sheet};
 use sectionstore_client::spelling;
 
 use super::Run;
-use crate::names::{split, upwards};
-use crate::rows::{Known, Row, Rows, is_output};
+use crate::names::{Kind, split, upwards};
+use crate::rows::{Course, Known, Row, Rows, is_output};
 
 /// Each with the folder whose sheets it holds.
 pub type Wholes = BTreeMap<String, String>;
@@ -30,7 +30,7 @@ pub fn shared(sheets: &[Sheet]) -> HashSet<&str> {
 }
 
 impl Run<'_> {
-    /// Those of the `loose` PDFs that METS names, that have a page for each of the `proposed` rows, or that the `old`
+    /// Those of the `loose` files that METS or their names call so, that have a page for each of the `proposed` rows, or that the `old`
     /// table has had so. They become `known`.
     pub(super) fn find_wholes(
         &self,
@@ -45,11 +45,13 @@ impl Run<'_> {
             let place = upwards(split(path).0).map(|it| (it, count(it))).find(|it| it.1 > 0);
             let Some((folder, count @ 2..)) = place else { continue };
             let Ok(facts) = self.folder.examine(path) else { continue };
-            let is_it = |of: &&str| {
-                of == path || self.note.seen.get(*of).is_some_and(|it| it.hash == facts.hash)
-            };
+            let is_it = |of: &&str| of == path || self.moves.same.get(*of) == Some(path);
+            // Without the old table, only the note says that it has been a form.
+            let was_one =
+                shared.iter().any(is_it) || old.is_empty() && self.note.seen.contains_key(path);
             let pages = facts.pages.as_ref().ok().map(Vec::len);
-            if pages != Some(1) && (*is_named || pages == Some(count) || shared.iter().any(is_it)) {
+            let has_several = pages != Some(1) || Kind::of(path) == Kind::Text;
+            if has_several && (*is_named || pages == Some(count) || was_one) {
                 wholes.insert(path.clone(), folder.into());
                 known.insert(path.clone(), facts);
             }
@@ -59,18 +61,13 @@ impl Run<'_> {
 
     /// Adds those of the `wholes` that the table has to the rows whose scans are new. A scan that has only a new name
     /// is not, nor is one in an `old` table that staff have written before the first run.
-    pub(super) fn extend(&self, rows: &mut Rows, wholes: &Wholes, old: &[Sheet], known: &Known) {
-        let (seen, files) = (&self.note.seen, &self.volume.files);
-        let is_first = seen.values().all(|it| it.listed == 0);
+    pub(super) fn extend(&self, rows: &mut Rows, wholes: &Wholes, old: &[Sheet], course: &Course) {
+        let is_first = self.note.seen.is_empty();
         let given = old.iter().filter(|_| is_first).flat_map(Sheet::forms);
         let given = HashSet::<_>::from_iter(given.map(|it| spelling::canonical(it.1)));
-        let gone = seen.iter().filter(|it| !files.contains(it.0));
-        let gone = HashMap::<_, _>::from_iter(gone.map(|(_, it)| (&it.hash, it.listed)));
         let is_new = |Row { sheet, page, .. }: &Row| {
             let is_unlisted = |path: &str| {
-                let here = seen.get(path).filter(|it| !it.has_gone).map(|it| it.listed);
-                let moved = known.get(path).and_then(|it| gone.get(&it.hash)).copied();
-                here.filter(|it| *it > 0).or(moved).unwrap_or(0) < page.unwrap_or(1)
+                course.is_new(path, page.unwrap_or(1))
                     && !given.contains(&spelling::canonical(path))
             };
             sheet.master.as_deref().or(own_file(sheet)).is_some_and(is_unlisted)
