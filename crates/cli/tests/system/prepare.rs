@@ -200,7 +200,8 @@ fn a_published_volume_changes_as_a_whole_and_its_mirror_goes_back_as_it_is() -> 
         "put more --into sample/v --add",
         "put v --into sample/v --exclude 1.tif",
     ] {
-        shell.refuses(edit, "a volume changes as a whole");
+        let said = shell.script(&format!("! sectionstore {edit} 2>&1"))?;
+        assert!(said.contains("not published, as a volume changes as a whole"), "{said}");
     }
     // As the refusal says.
     let said = shell.script(
