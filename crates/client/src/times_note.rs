@@ -3,7 +3,7 @@
 use sectionstore_protocol::Hash;
 
 /// How the file begins. The digit is its format.
-const MARK: &[u8] = b"sstimes1\n";
+pub(crate) const MARK: &[u8] = b"sstimes1\n";
 
 fn check(rest: &[u8]) -> [u8; 32] {
     Hash::of("times", &rest).0

@@ -10,7 +10,11 @@ use sectionstore_client::cover::Place;
 use sectionstore_protocol::{Address, Hash};
 use serde::{Deserialize, Serialize};
 
+use crate::savers::FirstSavers;
 use crate::withdrawal::Withdrawal;
+
+/// A copy takes so many shared chunks, or as many as are deleted. A stranger's folder may list a whole collection.
+const MOST_SHARED: usize = 1024;
 
 /// The purges of one network.
 #[derive(Clone, Serialize, Deserialize)]
@@ -22,14 +26,23 @@ pub struct Index {
 }
 
 /// All purges of one withdrawal.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Purge {
+    /// Drawn by the first. It tells a copy that has moved from a second one. Releases up to 0.6.0 have drawn none.
+    #[serde(default)]
+    pub id: u64,
     /// As the last has left it.
     pub withdrawal: Withdrawal,
     /// The paths that spared nothing from them, also those of the withdrawals that were purged together with it.
     pub places: Vec<Place>,
-    /// The chunks that they have copied.
+    /// The chunks that they have copied, to have them deleted.
     pub chunks: BTreeSet<Address>,
+    /// Those that they have copied too, so that the copy opens by itself. The nodes were to keep them.
+    #[serde(default)]
+    pub shared: BTreeSet<Address>,
+    /// Who had saved the chunks that were deleted.
+    #[serde(default)]
+    pub savers: FirstSavers,
 }
 
 /// Copies of the steward's folder can give one number to two withdrawals.
@@ -38,6 +51,24 @@ pub struct Purge {
 pub struct NumberTaken(u64, String);
 
 impl Purge {
+    /// The copy for a purge that deletes these `chunks` of a `withdrawal`. It has all that the withdrawal relies on
+    /// too, or else none of that. The chunks that are `purged` already cannot be read.
+    pub fn new(
+        withdrawal: Withdrawal,
+        chunks: BTreeSet<Address>,
+        purged: &BTreeSet<Address>,
+    ) -> Self {
+        let shared = &(&withdrawal.relies_on - &chunks) - purged;
+        let fits = shared.len() <= chunks.len().max(MOST_SHARED);
+        let shared = if fits { shared } else { BTreeSet::new() };
+        Self { withdrawal, chunks, shared, ..Self::default() }
+    }
+
+    /// Those of which it may have a file.
+    pub fn files(&self) -> impl Iterator<Item = Address> {
+        self.chunks.union(&self.shared).copied()
+    }
+
     /// The paths that may lack its chunks for good: those that were named, and what is `given_up`. Later versions keep
     /// the entry of a purged file until it is removed, and are no reason to keep its copy.
     pub fn forgotten_places(&self, given_up: &[Root]) -> Vec<Place> {
@@ -58,11 +89,6 @@ impl Purge {
 }
 
 impl Index {
-    /// The purge of the withdrawal with this `number`.
-    pub fn get(&self, number: u64) -> Option<&Purge> {
-        self.purges.iter().find(|it| it.withdrawal.number == number)
-    }
-
     /// Notes a `new` purge, beside any earlier one of the same withdrawal.
     pub fn add(&mut self, new: Purge) -> Result<(), NumberTaken> {
         let number = new.withdrawal.number;
@@ -72,7 +98,9 @@ impl Index {
                 old.withdrawal = new.withdrawal;
                 let known = HashSet::<Place>::from_iter(old.places.iter().cloned());
                 old.places.extend(new.places.into_iter().filter(|it| !known.contains(it)));
+                old.savers.take(&new.savers, &new.chunks);
                 old.chunks.extend(new.chunks);
+                old.shared.extend(new.shared);
             }
             Some(other) => return Err(NumberTaken(number, other.withdrawal.what.clone())),
         }
@@ -87,8 +115,7 @@ impl Index {
 
     /// The chunks whose files are to be deleted if `next` takes its place.
     pub fn unneeded_by(&self, next: &Self) -> BTreeSet<Address> {
-        let all =
-            |of: &Self| BTreeSet::from_iter(of.purges.iter().flat_map(|it| &it.chunks).copied());
+        let all = |of: &Self| BTreeSet::from_iter(of.purges.iter().flat_map(Purge::files));
         &all(self) - &all(next)
     }
 }
@@ -115,7 +142,7 @@ mod tests {
                     let chunks = BTreeSet::from_iter((0..3).map(|_| Address([rng.u8(..12); 32])));
                     let withdrawal =
                         Withdrawal { number, what: folder.to_string(), ..<_>::default() };
-                    let new = Purge { withdrawal, places: Vec::new(), chunks: chunks.clone() };
+                    let new = Purge { withdrawal, chunks: chunks.clone(), ..<_>::default() };
                     let (first, known) = model.entry(number).or_insert((folder, BTreeSet::new()));
                     assert_eq!(index.add(new).is_ok(), *first == folder, "seed {seed}");
                     if *first == folder {

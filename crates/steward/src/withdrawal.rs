@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
-use sectionstore_client::cover::{TakedownLine, Target};
+use sectionstore_client::cover::{LineOutcome, TakedownLine, Target};
 use sectionstore_client::{Link, Root};
 use sectionstore_protocol::notice::Takedowns;
 use sectionstore_protocol::{Address, Notices, PublicKey};
@@ -52,16 +52,24 @@ pub struct Withdrawal {
     /// the register lists is due. It is in no [line](Self::line), as no other takedown can cover a version.
     #[serde(default)]
     pub register: Option<Address>,
+    /// The number of that register's newest version when this was last asked for. A grant that is not revoked lists
+    /// further records, and those spare like any other.
+    #[serde(default)]
+    pub listed_until: u64,
     /// The grants that have saved it, as a purge has found them. A later one could no longer tell.
     #[serde(default)]
     pub savers: BTreeSet<PublicKey>,
-    /// The folder into which its last purge has copied.
-    #[serde(default)]
+    /// Where releases up to 0.6.0 have kept what is now in the [catalog](crate::catalog).
+    #[serde(default, skip_serializing)]
     pub copy: Option<PathBuf>,
-    /// The chunks that the copy lacks, as other records had them too. With its pages purged, nothing else shows that
-    /// an undo needs these.
+    /// In a copy or the catalog: the chunks of its records that the purge has left, as others have them too. With its
+    /// pages purged, nothing else shows that an undo needs these.
     #[serde(default)]
     pub relies_on: BTreeSet<Address>,
+    /// Whether a page under it was purged or could not be read when it was last asked for. Releases up to 0.6.0 have
+    /// not noted that.
+    #[serde(default = "in_doubt")]
+    pub may_have_more: bool,
     /// Whether an undo of its purge has begun, and has not yet saved all chunks again.
     #[serde(default)]
     pub is_returning: bool,
@@ -94,13 +102,44 @@ impl Withdrawal {
         now
     }
 
+    /// Notes the `outcome` of its walk, when it is asked for. Of its chunks that are not yet `recorded`, it then keeps
+    /// only those that the caller takes from the cover.
+    pub fn note_walk(
+        &mut self,
+        outcome: &LineOutcome,
+        recorded: &BTreeSet<Address>,
+        takedowns: &Takedowns,
+    ) {
+        let is_lost = self.is_lost();
+        self.withdrawn.retain(|chunk| is_lost || recorded.contains(chunk));
+        self.may_have_more = outcome.unread.is_some()
+            || outcome.covered.iter().any(|chunk| takedowns.is_purged(chunk));
+    }
+
+    /// Its grant, with the last version of that grant's register that it has taken down.
+    pub fn disowned(&self) -> Option<(PublicKey, u64)> {
+        self.written_by.zip(Some(if self.register.is_some() {
+            u64::MAX
+        } else {
+            self.listed_until
+        }))
+    }
+
+    /// Notes that a purge deletes what `goes`, and gives its own chunks among that.
+    pub fn note_purge(&mut self, goes: &BTreeSet<Address>) -> BTreeSet<Address> {
+        let gone = BTreeSet::from_iter(self.withdrawn.extract_if(.., |chunk| goes.contains(chunk)));
+        self.purged.extend(&gone);
+        self.is_returning = false;
+        gone
+    }
+
     /// Whether `other` is this one, asked for again.
     pub fn is_same(&self, other: &Self) -> bool {
         self.place == other.place && self.what == other.what
     }
 
     /// The chunks on the nodes that an undo of it, or of its purge, would need. The root's list has those that are `purged`.
-    fn needs(&self, purged: &BTreeSet<Address>) -> BTreeSet<Address> {
+    pub(crate) fn needs(&self, purged: &BTreeSet<Address>) -> BTreeSet<Address> {
         let is_purged = !self.purged.is_disjoint(purged);
         self.withdrawn.iter().chain(self.relies_on.iter().filter(|_| is_purged)).copied().collect()
     }
@@ -127,10 +166,20 @@ impl Withdrawal {
         self.place.as_ref().map_or(&[], |(.., link)| link.top())
     }
 
-    /// Whether it is a file of one chunk, by its own link. Any small file with that chunk is the same record.
-    pub fn is_one_chunk(&self) -> bool {
-        let is_file = matches!(&self.place, Some((Link::File(_), ..)));
-        is_file && self.withdrawn.len() <= 1 && self.place.iter().all(|it| it.0.top().len() == 1)
+    /// Whether a second walk may find more chunks under it.
+    pub fn is_open(&self) -> bool {
+        self.may_have_more && self.place.is_some()
+    }
+
+    /// Whether all of the `other` lies under it.
+    pub fn contains(&self, other: &Self) -> bool {
+        let has = |top| self.withdrawn.contains(top) || self.purged.contains(top);
+        matches!(&other.place, Some((.., Link::Folder(_)))) && other.top().iter().all(has)
+    }
+
+    /// The version or the link in which its path begins.
+    pub fn root(&self) -> Option<Root> {
+        self.named().or(self.place.as_ref().map(|(root, ..)| Root::Link(root.clone())))
     }
 
     /// Its paths, and the chunks that it has withdrawn. No others are looked for if it `is_closed`.

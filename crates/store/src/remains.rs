@@ -41,9 +41,9 @@ pub struct Recollection {
     pub network: Option<Network>,
     /// The names of its section, as last decided there.
     pub names: BTreeMap<Name, Head>,
-    /// Whether certificates lead to those, from the genesis or from a signed checkpoint. If not, its
-    /// volunteer may have made them up.
-    pub is_proved: bool,
+    /// That section, if certificates lead to it from the genesis or from a signed checkpoint. If not, its
+    /// volunteer may have made the names up.
+    pub proved: Option<Section>,
     /// With the lists of what is taken down.
     pub notices: Notices,
 }
@@ -157,10 +157,11 @@ impl Remains {
         let notices = (notices.map_or(Ok(Notices::default()), |bytes| codec::decode(&bytes)))
             .map_err(|_| unfamiliar())?;
         let section = head.as_ref().and_then(|head| codec::decode::<Section>(head).ok());
-        let is_proved = (network.as_ref().zip(section))
-            .is_some_and(|(network, section)| is_proved(network, &notices, steps, &section));
+        let proved = section.filter(|section| {
+            network.as_ref().is_some_and(|network| is_proved(network, &notices, steps, section))
+        });
         let names = head.map_or(Some(BTreeMap::new()), |it| names(&it)).ok_or_else(unfamiliar)?;
-        Ok(Recollection { network, names, is_proved, notices })
+        Ok(Recollection { network, names, proved, notices })
     }
 
     /// The notices that lie beside the chunks. A node of 0.6.0 or later has them once anything is taken down.

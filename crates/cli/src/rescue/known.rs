@@ -6,15 +6,16 @@
 //! The output keeps that for later runs, as one more journal. So an old disk that comes last lifts no withdrawal.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use sectionstore_client::rescue::{read_note, write_note};
+use sectionstore_protocol::history::{Authority, Generation};
 use sectionstore_protocol::names::{Head, StampedVersion, Version};
 use sectionstore_protocol::network::Genesis;
 use sectionstore_protocol::notice::Takedowns;
-use sectionstore_protocol::{Address, Hash, Name, Network, Notices, codec};
+use sectionstore_protocol::{Address, Hash, Name, Network, Notices, Prefix, codec};
 use sectionstore_store::{Recollection, Remains, StoreError};
 
 use super::heap::Heap;
@@ -41,6 +42,15 @@ pub struct Found {
     pub rivals: Vec<Rival>,
 }
 
+/// The proved journals of one section under the same elders.
+#[derive(Default)]
+struct Term {
+    journals: usize,
+    /// So many include one that knows of each version which those elders have decided.
+    enough: usize,
+    is_refounded: bool,
+}
+
 #[derive(Default)]
 pub struct Known {
     pub network: Option<Network>,
@@ -50,6 +60,8 @@ pub struct Known {
     claims: BTreeMap<Name, Vec<(Head, usize)>>,
     /// The highest number that any other journal gives for each name. It can only show that something is missing.
     unproved: BTreeMap<Name, u64>,
+    /// By the generations at which they began.
+    terms: BTreeMap<(Generation, Prefix), Term>,
     /// The lists that no other folder has a later and whole one for.
     takedowns: Vec<(Notices, Takedowns)>,
     /// The journals that could not be read.
@@ -102,7 +114,7 @@ impl Known {
         Ok(())
     }
 
-    fn add(&mut self, Recollection { network, names, is_proved, notices }: Recollection) {
+    fn add(&mut self, Recollection { network, names, proved, notices }: Recollection) {
         if self.network.is_none() && network.is_some() {
             self.network = network;
             // A forged journal may name no network, and so its notices have not been checked yet.
@@ -111,7 +123,7 @@ impl Known {
             }
         }
         for (name, head) in names {
-            if !is_proved {
+            if proved.is_none() {
                 let highest = self.unproved.entry(name).or_default();
                 *highest = head.number.max(*highest);
                 continue;
@@ -122,6 +134,15 @@ impl Known {
                 None => claims.push((head, 1)),
             }
             rank(claims);
+        }
+        if let Some(section) = proved {
+            let Authority { prefix, since, .. } = *section.authority;
+            let term = self.terms.entry((since, prefix)).or_default();
+            term.journals += 1;
+            // A quorum of the elders has each version that was acknowledged, unless a re-founding has dropped it.
+            let unheard = section.authority.quorum() - 1;
+            term.enough = term.enough.max(section.members.len().saturating_sub(unheard));
+            term.is_refounded |= !section.refoundings.is_empty();
         }
         let notices = match &self.network {
             Some(network) => signed_part(network, notices),
@@ -169,6 +190,29 @@ impl Known {
             }
         }
         rivals
+    }
+
+    /// Whether so many journals of its section are here that `name` has no version which none of them knows.
+    fn is_settled(&self, name: &Name) -> bool {
+        let Some(address) = self.network.as_ref().map(|it| name.address(it)) else { return false };
+        let latest = self.terms.iter().rfind(|((_, prefix), _)| prefix.covers(&address));
+        latest.is_some_and(|(_, term)| term.journals >= term.enough && !term.is_refounded)
+    }
+
+    /// The folders of the output that can only have a version which was never published: its publisher has signed it, and
+    /// was then interrupted or has lost a race. A decided version is written under its name.
+    pub fn unpublished(&self, heap: &Heap) -> BTreeSet<String> {
+        let records = heap.chunks().filter(|(_, len)| *len as usize <= Version::MAX_BYTES);
+        let versions = records.filter_map(|(address, _)| self.version(heap, address));
+        let mut folders = BTreeSet::new();
+        for Version { name, link, .. } in
+            versions.filter(|it| !it.name.is_register() && self.is_settled(&it.name))
+        {
+            folders
+                .extend(sectionstore_client::unpack_links(&link).map(|(link, _)| link.to_string()));
+            folders.extend((!self.claims.contains_key(&name)).then(|| name.to_string()));
+        }
+        folders
     }
 
     pub fn is_taken_down(&self, chunk: &Address) -> bool {

@@ -10,9 +10,10 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
-use futures_util::StreamExt;
+use futures_util::{StreamExt, stream};
 use sectionstore_client::rescue::{Cause, Event, Kind, NOTES, Rescue};
 use sectionstore_client::{Link, Name, Reader, text};
+use sectionstore_protocol::names::Head;
 use sectionstore_store::{Remains, StoreError};
 use serde_json::json;
 
@@ -41,6 +42,8 @@ pub struct Args {
 struct Outcome {
     written: BTreeSet<(Kind, PathBuf)>,
     left_out: BTreeMap<PathBuf, Cause>,
+    /// The paths that lack a chunk in a version that was never published.
+    unfinished: BTreeSet<PathBuf>,
     /// The names whose newest version is a guess.
     unconfirmed: Vec<Name>,
     /// The versions that are later than the journals know, and where each is written.
@@ -58,7 +61,7 @@ struct Outcome {
 impl Args {
     pub async fn run(self, console: Console) -> Result<()> {
         let mut links = self.links.as_deref().map_or(Ok(Vec::new()), read_links)?;
-        let folders = self.folders()?;
+        let (given, folders) = (links.clone(), self.folders()?);
         // Folders that are refused leave no output behind.
         let lock = self.output.join(NOTES).exists().then(|| self.lock(false)).transpose()?;
         let known = Arc::new(Known::of(&folders, &self.output)?);
@@ -118,7 +121,8 @@ impl Args {
             outcome.left_out.insert(self.output.join(format!("{name}@{number}")), Cause::Missing);
         }
         let leaves_out = !self.include_withdrawn;
-        let is_withdrawn = Arc::new(move |chunk: &_| leaves_out && known.is_taken_down(chunk));
+        let lists = known.clone();
+        let is_withdrawn = Arc::new(move |chunk: &_| leaves_out && lists.is_taken_down(chunk));
         let (outcome, bar) = (Mutex::new(outcome), console::progress("rescuing {bytes}"));
         let report = |event| {
             let mut outcome = outcome.lock().expect("nothing panics under this lock");
@@ -132,10 +136,18 @@ impl Args {
                 Event::Advanced(bytes) => bar.inc(bytes),
             }
         };
-        let rescue = Rescue { source: Arc::new(heap.clone()), heads, links, is_withdrawn };
+        let rescue =
+            Rescue { source: Arc::new(heap.clone()), heads: heads.clone(), links, is_withdrawn };
         rescue.run(heap.chunks(), &self.output, &report).await?;
         bar.finish_and_clear();
-        let outcome = outcome.into_inner().expect("nothing panics under this lock");
+        let mut outcome = outcome.into_inner().expect("nothing panics under this lock");
+        if outcome.left_out.values().any(|cause| matches!(cause, Cause::Missing)) {
+            let mut drafts = known.unpublished(&heap);
+            // The same folder may also have been saved as a record.
+            let saved = given.into_iter().chain(listed(&heap, &heads).await);
+            saved.for_each(|link| _ = drafts.remove(&link.to_string()));
+            outcome.excuse(&drafts.iter().map(|it| self.output.join(it)).collect());
+        }
         Outcome { unlisted: heap.unlisted(), ..outcome }.report(console)
     }
 
@@ -178,6 +190,15 @@ impl Args {
     }
 }
 
+/// The links in the registers among these `heads`. The rescue has reported each page that cannot be read.
+async fn listed(heap: &Heap, heads: &BTreeMap<Name, Head>) -> Vec<Link> {
+    let (reader, registers) =
+        (Reader::new(Arc::new(heap.clone())), heads.iter().filter(|it| it.0.is_register()));
+    let pages =
+        stream::iter(registers).flat_map(|(register, head)| reader.pages(register, head, None));
+    pages.flat_map(|page| stream::iter(page.links.unwrap_or_default())).collect().await
+}
+
 fn read_links(path: &Path) -> Result<Vec<Link>> {
     let all = text::read(path).with_context(|| format!("cannot read {}", quoted(path)))?;
     let link = |(number, line): (usize, &str)| {
@@ -187,6 +208,14 @@ fn read_links(path: &Path) -> Result<Vec<Link>> {
 }
 
 impl Outcome {
+    /// What is missing in the folders of these `drafts` was never promised to be there.
+    fn excuse(&mut self, drafts: &BTreeSet<PathBuf>) {
+        let is_unfinished = |path: &PathBuf, cause: &mut Cause| {
+            matches!(cause, Cause::Missing) && path.ancestors().any(|it| drafts.contains(it))
+        };
+        self.unfinished.extend(self.left_out.extract_if(.., is_unfinished).map(|it| it.0));
+    }
+
     fn report(self, console: Console) -> Result<()> {
         let written = |kind| {
             let paths = self.written.iter().filter(move |(its, _)| *its == kind);
@@ -216,6 +245,11 @@ impl Outcome {
             writeln!(text, "Left out {}: {why}", quoted(path))?;
             list.push(json!({ "path": path.to_string_lossy(), "cause": why }));
         }
+        for path in &self.unfinished {
+            let why = "it is of a version that was begun, and never published";
+            writeln!(text, "Left out {}: {why}", quoted(path))?;
+        }
+        let unfinished = Vec::from_iter(self.unfinished.iter().map(|it| it.to_string_lossy()));
         for (dir, why) in &self.unlisted {
             writeln!(text, "Left out whatever else {} has: {why}", quoted(dir))?;
             missing.push(json!({ "path": dir.to_string_lossy(), "cause": why }));
@@ -263,7 +297,7 @@ impl Outcome {
             "unconfirmed": self.unconfirmed, "later_versions": BTreeMap::from_iter(later),
             "withdrawn": withdrawn, "missing": missing, "still_there": still_there,
             "set_aside": set_aside, "may_be_pieces": pieces, "drafts": drafts,
-            "rival_versions": BTreeMap::from_iter(rivals),
+            "rival_versions": BTreeMap::from_iter(rivals), "unfinished": unfinished,
         });
         console.report(&json, text)?;
         ensure!(

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf, absolute};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use sectionstore_client::Client;
 use sectionstore_node::Store;
 use sectionstore_protocol::disk::Identity;
 use sectionstore_protocol::history::Section;
@@ -502,6 +503,11 @@ impl Steward {
             .fold(grant, |grant, name| grant.for_name(&self.network, &self.key, name));
         self.record(&[Issued::of_grant(&grant, label)])?;
         Ok(grant)
+    }
+
+    /// Lets the `client`'s reads borrow from the volunteers' reserve, with a grant that only this process ever has.
+    pub fn lend_to(&self, client: &Client) -> Result<()> {
+        Ok(client.show_grant(Grant::issue_for_reading(&self.network, &self.key, fresh_key()?))?)
     }
 
     pub fn grant_for_reading(&self, label: Option<String>) -> Result<Grant> {

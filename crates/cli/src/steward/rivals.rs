@@ -96,6 +96,12 @@ pub async fn is_roots_head(client: &Client, theirs: &Notices) -> bool {
     client.confirmed(WITNESS).await.is_ok_and(|(it, is_confirmed)| is_confirmed && is_newest(&it))
 }
 
+/// Whether that section's quorum confirms that it has adopted this notice of the root's, or a later one.
+pub async fn has_adopted_root(client: &Client, serial: Serial) -> bool {
+    let has = |it: &Section| it.notices.versions().root >= serial;
+    client.confirmed(WITNESS).await.is_ok_and(|(it, is_confirmed)| is_confirmed && has(&it))
+}
+
 impl LastLook {
     pub async fn take(client: &Client) -> Result<Self> {
         let theirs = client.notices_of_network().await?;

@@ -6,7 +6,7 @@ use sectionstore_protocol::Notices;
 
 use super::folder::{Steward, StewardDir, lock};
 use super::rivals::Patience;
-use super::takedown::{Withdrawals, undelivered};
+use super::takedown::{Withdrawals, look_for_copies, undelivered};
 use super::undone::{Undone, ensure_not_late};
 use crate::access::Access;
 
@@ -41,8 +41,10 @@ impl SharedFlags {
         }
         let access = self.access.clone().with_key(steward.key.secret.clone());
         let work = async |client: &Client| {
+            steward.lend_to(client)?;
             follow_root(client, &mut steward).await?;
-            let withdrawals = Withdrawals::load(dir)?.without_unsigned_purges(&steward.notices);
+            let withdrawals =
+                look_for_copies(&steward, &[])?.without_unsigned_purges(&steward.notices);
             work(client, steward, withdrawals).await
         };
         access.run(work).await

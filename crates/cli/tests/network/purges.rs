@@ -1,10 +1,12 @@
 //! What a withdrawal and a purge must leave alone, whatever publishers do to steer them.
 
+mod catalog;
 mod churn;
 mod copies;
 mod doubts;
 mod histories;
 mod lasting;
+mod missed;
 mod nameless;
 mod old_copies;
 mod outages;
@@ -61,13 +63,28 @@ impl Archive {
         self.shell.run(&format!("put {folder} --into {name}/{folder} --grant {name}.grant"))
     }
 
-    /// As if the earlier withdrawals were a minute old, so that no purge waits for gateways' notes.
-    fn steward(&self, line: &str) -> Result<String> {
+    /// As if the withdrawals so far were a minute old, so that no purge waits for gateways' notes.
+    fn age(&self) -> Result<()> {
         let file = self.shell.path("steward/withdrawals.json");
         if let Ok(noted) = fs::read_to_string(&file) {
-            fs::write(file, noted.replace("signed_at", "was_signed_at"))?;
+            fs::write(file, noted.replace("\"signed_at", "\"was_signed_at"))?;
         }
-        self.shell.run(&format!("steward {line} --yes"))
+        Ok(())
+    }
+
+    /// The withdrawals are [old](Self::age) before it and after it.
+    fn steward(&self, line: &str) -> Result<String> {
+        self.age()?;
+        let said = self.shell.run(&format!("steward {line} --yes"));
+        self.age().and(said)
+    }
+
+    /// All that a steward's command prints, which must end with this `code`.
+    fn says(&self, line: &str, code: u8) -> Result<String> {
+        self.age()?;
+        self.shell.script(&format!(
+            "code=0; sectionstore steward {line} --yes 2>&1 || code=$?; [[ $code == {code} ]]"
+        ))
     }
 
     /// What a withdrawal prints that is signed, and fails as a path stays readable.

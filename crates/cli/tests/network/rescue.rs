@@ -218,6 +218,35 @@ fn an_old_journal_hides_no_later_version_and_a_second_run_mixes_no_versions() ->
     Ok(())
 }
 
+/// As if an edit had saved its version's record and top page, and had then been interrupted.
+#[test]
+fn a_version_that_was_never_published_may_lack_chunks_unless_too_few_journals_tell() -> Result<()> {
+    let network = start("--nodes 5 --elders 4 --gateways 0");
+    let (shell, nodes, dev) = (Shell::of(&network), network.dir().join("nodes"), network.dev()?);
+    tokio::runtime::Runtime::new()?.block_on(async {
+        let client = sectionstore_client::Client::connect(&dev.ticket.parse()?, None).await?;
+        let (grant, name) = (dev.grant.parse::<sectionstore_client::Grant>()?, "sample".parse()?);
+        let previous = client.newest(&name).await?.expect("dev has published it");
+        let mut edit = sectionstore_client::Edit::new(&client.reader(), Some(previous.link()));
+        let unsaved = sectionstore_client::testing::Memory::new(4096).save_repetitive(&[3]);
+        edit.set("box", Some(unsaved)).await?;
+        let publisher = client.record_publisher(grant.clone())?;
+        client.save_version_unchecked((&grant, &publisher), Some(&previous), &edit).await?;
+        anyhow::Ok(())
+    })?;
+    network.run(&["dev", "down", "--dir", &network.dir().to_string_lossy()])?;
+    let report = shell.script(&format!("sectionstore rescue {nodes:?}/* -o out --json"))?;
+    let report: Value = serde_json::from_str(&report)?;
+    assert!(report["unfinished"][0].as_str().is_some_and(|it| it.ends_with("/box")), "{report}");
+
+    shell.script(&format!(
+        "mkdir -p bare/chunks; for node in {nodes:?}/[0-4]; do cp -f $node/chunks/* bare/chunks; done"
+    ))?;
+    let report = incomplete(&shell, &format!("bare {}/1 -o few", nodes.display()))?;
+    assert_eq!((paths(&report["missing"]).len(), &report["unfinished"]), (1, &json!([])));
+    Ok(())
+}
+
 #[test]
 fn a_second_run_takes_back_what_the_first_should_not_have_written() -> Result<()> {
     let shell = unpack("bbedf5e5")?;
@@ -323,7 +352,7 @@ fn the_journals_of_the_founder_and_of_all_who_joined_later_are_proved() -> Resul
     for node in 0..8 {
         let it =
             sectionstore_store::Remains::open(&dir.join(format!("nodes/{node}")))?.recollect()?;
-        assert!(it.is_proved && !it.names.is_empty(), "node {node}");
+        assert!(it.proved.is_some() && !it.names.is_empty(), "node {node}");
     }
     Ok(())
 }

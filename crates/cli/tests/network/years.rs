@@ -107,7 +107,7 @@ fn a_running_service_lets_readers_and_nodes_in_after_the_first_proofs_have_been_
 
     wait_for("a trimmed journal to be proved for a rescue", || {
         let journal = sectionstore_store::Remains::open(&network.nodes()?[0].dir)?.recollect()?;
-        ensure!(journal.is_proved, "it is not");
+        ensure!(journal.proved.is_some(), "it is not");
         Ok(())
     })?;
     assert_eq!(service.count("stolen") + second.count("the key is stolen"), 0);

@@ -32,7 +32,8 @@ pub(crate) use self::stock::Stock;
 use self::stock::{Mark, Stored};
 use self::strays::{Search, Stray, stored_only};
 use crate::cover::{Collection, GivenUp, TakedownLine, Target};
-use crate::{Client, Error, FileLink, Link, Reader, Root, Sparing};
+use crate::takedown::Watch;
+use crate::{Client, Error, FileLink, Link, Reader, Root, Sparing, Unread};
 
 /// So many records share a walk, and with it the manifests that they have in common.
 const RECORDS_IN_A_WALK: usize = 16_384;
@@ -48,8 +49,8 @@ const CHECKS_AT_ONCE: usize = 64;
 pub struct Seeking {
     /// The grants under which records have been adopted.
     pub adopters: Vec<PublicKey>,
-    /// The grants whose registers spare nothing, as all that they have written is being taken down.
-    pub disowned: Vec<PublicKey>,
+    /// The grants whose registers spare nothing up to these versions, as all that they had written is taken down.
+    pub disowned: Vec<(PublicKey, u64)>,
     /// Whether every small file is read, as its bytes may also be the manifest of an unlisted record.
     pub is_thorough: bool,
     /// How long the members' lists may take, and then the search among them.
@@ -92,6 +93,8 @@ pub(crate) struct Nameless {
     pub needed: BTreeSet<Address>,
     /// Why some records may not have been found.
     pub doubt: Option<Error>,
+    /// Why a register's page was refused or not answered. Like a version, it may list anything.
+    pub unread_register: Option<Error>,
     /// The chunks that could not be read, each as a link by which it can be given up.
     pub unread_in: HashSet<Root>,
 }
@@ -100,16 +103,14 @@ impl Client {
     /// The records that no register, version or one of the `lines` reaches. Fails unless it can be sure of
     /// them. It needs a client with the [steward's key](Self::connect_as), to read what is withdrawn.
     pub async fn unlisted(&self, lines: &[TakedownLine]) -> Result<Unlisted, Error> {
-        let seeking = Seeking { is_thorough: true, ..Seeking::default() };
-        let stock = self.stock(&seeking).await?;
+        let stock = self.stock(&Seeking::default()).await?;
         let scanned = self.scan_and_confirm().await?.complete()?;
         if let Some(prefix) = scanned.unconfirmed.first() {
             return Err(Error::UnconfirmedSection(*prefix));
         }
         let heads = scanned.sections.iter().flat_map(|section| section.names.clone()).collect();
-        let sparing = Sparing { nameless: Some(seeking), ..Sparing::default() };
         let network = (self.unpurged_reader().await?, self.takedowns().await?, stock);
-        Nameless::find(network, &heads, lines, &sparing).await?.unlisted().await
+        unlisted_in(network, &heads, lines).await
     }
 
     /// This comes before the names are looked up. A version that came after would pass for a record.
@@ -117,6 +118,20 @@ impl Client {
         let taken = timeout(seeking.patience.unwrap_or(Duration::MAX), Stock::take(self)).await;
         taken.unwrap_or_else(|_| Ok((Stock::new()?, Some(Error::TooVast))))
     }
+}
+
+/// [`Client::unlisted`] in a network whose names have these `heads`.
+async fn unlisted_in(
+    (reader, takedowns, stock): (Reader, Takedowns, (Stock, Option<Error>)),
+    heads: &BTreeMap<Name, Head>,
+    lines: &[TakedownLine],
+) -> Result<Unlisted, Error> {
+    let seeking = Seeking { is_thorough: true, ..Seeking::default() };
+    let sparing = Sparing { nameless: Some(seeking), ..Sparing::default() };
+    let (watch, reader) = Watch::over(&reader);
+    let found = Nameless::find((reader, takedowns, stock), heads, lines, &sparing).await?;
+    let found = found.unlisted().await?;
+    watch.ensure_all_known().map(|()| found)
 }
 
 impl Nameless {
@@ -133,7 +148,8 @@ impl Nameless {
         let (registers, names): (BTreeMap<_, _>, _) =
             heads.clone().into_iter().partition(|it| it.0.is_register());
         let given_up = registers.iter().filter(|(_, head)| takedowns.of(&head.record).is_some());
-        let disowned = BTreeSet::from_iter(seeking.disowned.iter().map(Name::register));
+        let disowned =
+            seeking.disowned.iter().map(|(grant, last)| (Name::register(grant), *last)).collect();
         let given_up = BTreeSet::from_iter(given_up.map(|(register, _)| register.clone()));
         let mut found = Self {
             reader,
@@ -147,6 +163,7 @@ impl Nameless {
             pieces,
             needed,
             doubt,
+            unread_register: None,
             unread_in,
         };
         let mut unread = found.read_registers(&registers, &disowned).await?;
@@ -209,7 +226,7 @@ impl Nameless {
     async fn read_registers(
         &mut self,
         heads: &BTreeMap<Name, Head>,
-        disowned: &BTreeSet<Name>,
+        disowned: &BTreeMap<Name, u64>,
     ) -> Result<Vec<Address>, Error> {
         let mut unread = Vec::new();
         let pages =
@@ -221,12 +238,15 @@ impl Nameless {
             self.needed.insert(page.record);
             match page.links {
                 Err(Error::Closed) => return Err(Error::Closed),
-                _ if disowned.contains(&page.register) => {}
+                _ if disowned.get(&page.register).is_some_and(|last| page.number <= *last) => {}
                 Ok(links) => self.listed.entry(page.register).or_default().extend(links),
-                Err(Error::Unavailable(chunk)) if !self.given_up.contains(&page.register) => {
-                    unread.push(chunk)
-                }
-                Err(_) => {}
+                Err(_) if self.given_up.contains(&page.register) => {}
+                Err(cause) => match cause.unread() {
+                    Unread::Missing(chunk) => unread.push(chunk),
+                    Unread::Unknown => self.unread_register = Some(cause),
+                    // No reader gets a link from it either.
+                    Unread::TakenDown | Unread::Flawed | Unread::Absent => {}
+                },
             }
         }
         self.needed.iter().for_each(|chunk| self.stock.mark(chunk, Mark::Opened));
@@ -332,8 +352,9 @@ impl Nameless {
         while let Some((link, chunks)) = records.next().await {
             match chunks {
                 Ok(chunks) if chunks.iter().all(|it| stock.has(it)) => found.records.push(link),
-                Err(cause @ (Error::Unavailable(_) | Error::Closed)) => return Err(cause),
-                _ => found.incomplete.push(link),
+                Ok(_) | Err(Error::TooVast) => found.incomplete.push(link),
+                Err(cause) if cause.unread().may_pass() => return Err(cause),
+                Err(_) => found.incomplete.push(link),
             }
         }
 

@@ -3,7 +3,8 @@
 //! All that is known is walked, and marked in the [`Stock`]. Each small chunk that is left is read. If it is
 //! a manifest, all below it is marked too. The manifests that no other has reached by the end are *strays*.
 //!
-//! A walk that fails leaves chunks unmarked. Those may then pass for records, which errs towards sparing.
+//! A walk that fails leaves chunks unmarked. Those may then pass for records, which errs towards sparing. A caller
+//! that reads from a network [watches](crate::takedown::Watch) for reads that are refused.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::{Arc, Mutex};
@@ -63,6 +64,8 @@ struct Swept {
     /// The links of the version records that no name leads to.
     drafts: HashMap<Link, (Name, u64)>,
     unread: Vec<Address>,
+    /// The manifests below those that no node has given at once.
+    missed: Vec<Address>,
     /// For each member, the chunks that few others list and that could not be read.
     in_vain: HashMap<u32, usize>,
 }
@@ -74,11 +77,17 @@ impl Search<'_> {
         names: &BTreeMap<Name, Head>,
         known: impl Stream<Item = &Link>,
     ) -> Result<(Vec<Stray>, Vec<Address>), Error> {
-        let (mut versions, mut missed) = (BTreeMap::new(), Vec::new());
+        let (mut versions, mut missed, mut unread_versions) =
+            (BTreeMap::new(), Vec::new(), Vec::new());
         for (name, head) in names {
             let History { records, links, attributes, .. } =
                 History::read(self.reader, head, None).await?;
             records.values().for_each(|record| self.stock.mark(record, Mark::Opened));
+            // The folder of such a version passes for a record.
+            let unread =
+                links.iter().filter(|it| it.1.as_ref().is_err_and(|it| it.unread().may_pass()));
+            unread_versions
+                .extend(unread.filter_map(|it| records.get(it.0)).filter(|it| self.stock.has(it)));
             let links = links.into_iter().filter_map(|(number, link)| Some((number, link.ok()?)));
             let links = BTreeMap::from_iter(links);
             missed.extend(self.mark_links(stream::iter(links.values())).await?);
@@ -87,13 +96,15 @@ impl Search<'_> {
         }
         missed.extend(self.mark_links(known).await?);
         self.stock.count_known();
-        let Swept { mut manifests, bookmarks, drafts, mut unread, .. } = self.sweep().await?;
-        // A part of what is known does not become a record by having been away for a moment.
-        let missed = HashSet::<Address>::from_iter(missed);
+        let Swept { mut manifests, bookmarks, drafts, mut unread, missed: below, .. } =
+            self.sweep().await?;
+        // A part of another record does not become a record by having been away for a moment.
+        let missed = HashSet::<Address>::from_iter(missed.into_iter().chain(below));
         let back = manifests.iter().filter(|(manifest, _)| missed.contains(manifest));
         back.for_each(|(manifest, _)| self.stock.mark(manifest, Mark::Opened));
         manifests.retain(|(manifest, _)| !self.stock.is(manifest, Mark::Opened));
         unread.retain(|chunk| self.may_be_a_stray(chunk));
+        unread.append(&mut unread_versions);
 
         let made = versions.values().flat_map(|all| all.values().zip(all.values().skip(1)));
         let meant = drafts.iter().filter_map(|(draft, (name, number))| {
@@ -121,7 +132,33 @@ impl Search<'_> {
             data.for_each(|top| self.stock.mark(&top.address(), Mark::Data));
             strays.push(Stray { manifest, link, draft_of: None, is_leftover: false });
         }
+        if self.is_thorough {
+            self.mark_long_notes().await?;
+        }
         Ok((strays, unread))
+    }
+
+    /// Marks the [notes](times_note) that are too long for the sweep. One that cannot be read stays loose.
+    async fn mark_long_notes(&self) -> Result<(), Error> {
+        let source = &self.reader.source;
+        let look = async |chunk: Stored| {
+            let Stored { address, len, .. } = chunk;
+            if len as usize > manifest::MAX_BYTES
+                && chunk.doubtful_listers().is_none()
+                && [Mark::Opened, Mark::Data].iter().all(|it| !self.stock.is(&address, *it))
+                && let Ok(start) =
+                    source.read(address, Some(0..times_note::MARK.len() as u32), 0).await
+                && start == times_note::MARK
+                && source
+                    .read(address, None, len)
+                    .await
+                    .is_ok_and(|it| times_note::body(&it).is_some())
+            {
+                self.stock.mark(&address, Mark::Opened);
+            }
+            Ok(())
+        };
+        stream::iter(self.stock.chunks()?).try_for_each_concurrent(READS_AT_ONCE, &look).await
     }
 
     async fn mark_links(&self, links: impl Stream<Item = &Link>) -> Result<Vec<Address>, Error> {
@@ -149,8 +186,7 @@ impl Search<'_> {
                 }
                 Err(Error::Closed) => Err(Error::Closed),
                 Err(cause) => {
-                    lock(&missed)
-                        .extend(matches!(cause, Error::Unavailable(_)).then(|| branch.address()));
+                    lock(&missed).extend(cause.unread().may_pass().then(|| branch.address()));
                     Ok(Vec::new())
                 }
             }
@@ -208,7 +244,9 @@ impl Search<'_> {
                 self.stock.mark(&address, Mark::Opened);
             }
             lock(swept).manifests.push((address, link));
-            return self.mark(reader, below).await.map(drop);
+            let missed = self.mark(reader, below).await?;
+            lock(swept).missed.extend(missed);
+            return Ok(());
         } else if let Ok(Version { name, number, link, .. }) = codec::decode(bytes) {
             lock(swept).drafts.extend(unpack_links(&link).map(|(link, _)| (link, (name, number))));
         } else if let Some(link) = register::bookmarked(bytes) {
@@ -229,7 +267,7 @@ pub(super) fn stored_only(reader: &Reader, stock: &Arc<Stock>) -> Reader {
 }
 
 /// A file of another network must not hide those beside it.
-fn branches(shape: Shape, below: Below) -> Vec<Branch> {
+pub(crate) fn branches(shape: Shape, below: Below) -> Vec<Branch> {
     match below {
         Below::Branches(branches) => branches,
         Below::Entries(all) => {

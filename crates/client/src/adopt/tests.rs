@@ -1,5 +1,6 @@
 //! Which records are found among chunks in memory, and what they spare.
 
+mod each_call;
 mod purges;
 
 use sectionstore_protocol::testing::key;
@@ -54,7 +55,8 @@ impl Store {
     }
 
     async fn unlisted(&self) -> Result<Unlisted, Error> {
-        self.find(&[], &seeking(&[])).await.unlisted().await
+        let network = (self.memory.reader(), Takedowns::default(), (self.stock(), None));
+        unlisted_in(network, &self.heads, &[]).await
     }
 
     async fn cover(&self, line: TakedownLine, sparing: &Sparing) -> Cover {
@@ -81,6 +83,15 @@ impl Store {
 async fn a_withdrawals_note_is_no_record_and_a_file_that_only_begins_like_one_is() {
     let (store, note) = (Store::new(), crate::times_note::wrap(1, b"changes"));
     let publisher = store.memory.publisher();
+    publisher.put_stream(&note[..]).await.unwrap();
+    let file = publisher.put_stream(&[&note[..], b"!"].concat()[..]).await.unwrap();
+    assert_eq!(store.unlisted().await.unwrap().loose, [file]);
+}
+
+#[tokio::test]
+async fn a_note_that_is_longer_than_any_manifest_is_no_record_either() {
+    let store = Store { memory: Memory::new(64 * KIB), ..Store::new() };
+    let (publisher, note) = (store.memory.publisher(), crate::times_note::wrap(1, &[7; 40 * KIB]));
     publisher.put_stream(&note[..]).await.unwrap();
     let file = publisher.put_stream(&[&note[..], b"!"].concat()[..]).await.unwrap();
     assert_eq!(store.unlisted().await.unwrap().loose, [file]);
@@ -408,7 +419,8 @@ async fn an_unreadable_register_is_no_doubt_once_its_grant_is_disowned() {
     let page = store.decide(store.memory.save_page(None, &[junk]));
     store.memory.state().chunks.remove(&page.link().top()[0]);
     assert!(store.find(&[], &seeking(&[])).await.doubt.is_some());
-    let nameless = Some(Seeking { disowned: vec![page.publisher()], ..Seeking::default() });
+    let nameless =
+        Some(Seeking { disowned: vec![(page.publisher(), u64::MAX)], ..Seeking::default() });
     assert!(store.find(&[], &Sparing { nameless, ..Sparing::default() }).await.doubt.is_none());
 }
 

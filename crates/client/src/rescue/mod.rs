@@ -33,9 +33,10 @@ use crate::get::{Purpose, ignores_case, is_disk_full};
 use crate::history::History;
 use crate::link::Size;
 use crate::sync::lock;
+use crate::takedown::blank_chunks;
 use crate::{
     ChunkSource, Difference, Error, FileLink, FolderEntry, Link, Reader, Root, folder, manifest,
-    scan,
+    scan, times_note,
 };
 
 /// So many records share one pass over their folder. Their entries take a few MiB.
@@ -107,11 +108,13 @@ impl Rescue {
     /// Writes all into the folder `out`. `chunks` has each chunk once, with about its length. Run it again to resume,
     /// but not twice at once.
     pub async fn run(
-        self,
+        mut self,
         chunks: impl Iterator<Item = (Address, u32)>,
         out: &Path,
         report: &(dyn Fn(Event) + Sync),
     ) -> Result<(), Error> {
+        self.source =
+            Arc::new(WithBlanks(self.source.clone(), blank_chunks(self.source.chunk_bytes())));
         let mut stock = Stock::new()?;
         stock.add(chunks.map(|(address, len)| Stored::backed(address, len as usize)))?;
         let (stock, reader) = (Arc::new(stock.sorted()), Reader::new(self.source.clone()));
@@ -168,6 +171,9 @@ impl Rescue {
             if !stock.is(&address, Mark::Opened) && !stock.is(&address, Mark::Data) {
                 // A chunk of which no copy is sound is reported under the length that its file has.
                 let read = self.source.read(address, None, 0).await;
+                if read.as_ref().is_ok_and(|bytes| times_note::body(bytes).is_some()) {
+                    continue;
+                }
                 let bytes = read.map_or(len.max(1).into(), |bytes| bytes.len() as u64);
                 loose.push(by_link(&Link::File(FileLink { bytes, top: vec![address] })));
             }
@@ -513,6 +519,27 @@ impl Writer<'_> {
             Ok(chunks) => chunks.iter().any(&*self.rescue.is_withdrawn),
             Err(error) => matches!(error, Error::TakenDown(_)),
         }
+    }
+}
+
+/// Has the chunks whose bytes everyone knows. A purge's copy may lack those.
+struct WithBlanks(Arc<dyn ChunkSource>, BTreeMap<Address, Bytes>);
+
+impl ChunkSource for WithBlanks {
+    fn chunk_bytes(&self) -> usize {
+        self.0.chunk_bytes()
+    }
+
+    fn read(
+        &self,
+        address: Address,
+        range: Option<Range<u32>>,
+        len: u32,
+    ) -> BoxFuture<'_, Result<Bytes, Error>> {
+        let Some(blank) = self.1.get(&address) else { return self.0.read(address, range, len) };
+        let Range { start, end } = range.unwrap_or(0..u32::MAX);
+        let [start, end] = [start, end].map(|it| blank.len().min(it as usize));
+        Box::pin(async move { Ok(blank.slice(start..end)) })
     }
 }
 

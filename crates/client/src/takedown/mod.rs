@@ -6,17 +6,20 @@
 //! | `cover` | finds the chunks under some paths that no other path reaches |
 //! | `among` | finds the records that some chunks belong to |
 //! | `stamps` | finds who has saved a chunk first |
+//! | `watch` | notices a read that was refused or not answered |
 
 mod among;
 pub mod cover;
 mod lists;
 mod stamps;
+mod watch;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::slice::from_ref;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::future::OptionFuture;
 use futures_util::{StreamExt, stream};
 use sectionstore_protocol::names::{Head, Version};
@@ -26,10 +29,11 @@ use tokio::time::sleep;
 
 use self::cover::{Collection, Cover, GivenUp, Paths, Place, TakedownLine};
 pub use self::stamps::Stamped;
+pub(crate) use self::watch::Watch;
 use crate::adopt::{Nameless, Seeking, Stock};
 use crate::history::History;
 use crate::manifest::Manifest;
-use crate::{Client, CollectionVersion, Edit, Error, Flaw, Link, Publisher, Reader, Root};
+use crate::{Client, CollectionVersion, Edit, Error, Flaw, Link, Publisher, Reader, Root, Unread};
 
 /// Each reads a kilobyte.
 const SIFTED_AT_ONCE: usize = 128;
@@ -82,6 +86,8 @@ pub struct NetworkCover {
     pub needed: BTreeSet<Address>,
     /// Why some records without a name may not have been found, and so spare nothing.
     pub doubt: Option<Error>,
+    /// Why any read was refused or not answered. No root that is given up excuses that.
+    pub refusal: Option<Error>,
     /// The stored chunks that are known only as files by themselves, or not at all. Each may be a piece of
     /// a small file, whose other chunks only its link names.
     pub pieces: usize,
@@ -105,6 +111,15 @@ pub struct Sifted {
     pub needed: BTreeSet<Address>,
     /// Those that could not be read, and may be either.
     pub unread: BTreeSet<Address>,
+    /// Why the nodes may have some of those all the same.
+    pub doubt: Option<Error>,
+}
+
+impl Sifted {
+    /// The chunks that no node gives. Fails if a read was refused or not answered.
+    pub fn missing(self) -> Result<BTreeSet<Address>, Error> {
+        self.doubt.map_or(Ok(self.unread), Err)
+    }
 }
 
 /// The last link that has none of some chunks. An edit that walked it again at each try would lose every race.
@@ -189,8 +204,9 @@ impl Client {
 
     /// The chunks under the `lines` that are known or can be found, whoever else has them.
     pub async fn chunks_under(&self, lines: &[TakedownLine]) -> Result<Vec<Address>, Error> {
-        let reader = self.unpurged_reader().await?;
+        let (watch, reader) = Watch::over(&self.unpurged_reader().await?);
         let found = cover::compute(&reader, lines, &[]).await?;
+        watch.ensure_all_known()?;
         Ok(found.lines.into_iter().flat_map(|line| line.covered).collect())
     }
 
@@ -200,7 +216,23 @@ impl Client {
     /// is purged. No reader would then get to the name's earlier versions. Elders refuse it, but vote for
     /// it if one of them proposes it. The length that his manifest claims is no guide to what it may be.
     pub async fn sift(&self, chunks: BTreeSet<Address>, patience: Duration) -> Sifted {
-        let source = &self.reader().source;
+        self.reader().sift(chunks, patience).await
+    }
+
+    /// A reader that says of a purged chunk that it is taken down, and not that it is unavailable.
+    pub(crate) async fn unpurged_reader(&self) -> Result<Reader, Error> {
+        let takedowns = self.takedowns().await?;
+        Ok(self.reader().with_filter(move |chunk| match takedowns.is_purged(&chunk) {
+            true => Err(Error::TakenDown(chunk)),
+            false => Ok(()),
+        }))
+    }
+}
+
+impl Reader {
+    /// See [`Client::sift`].
+    pub(crate) async fn sift(&self, chunks: BTreeSet<Address>, patience: Duration) -> Sifted {
+        let source = &self.source;
         let is_needed = async |chunk| {
             let start = source.read(chunk, Some(0..Version::MAX_BYTES as u32 + 1), 0).await?;
             let is_blank = |bytes: &[u8]| bytes.iter().all(|byte| *byte == bytes[0]);
@@ -214,23 +246,20 @@ impl Client {
         let reads = stream::iter(chunks.clone()).map(async |chunk| (chunk, is_needed(chunk).await));
         let reads = reads.buffer_unordered(SIFTED_AT_ONCE).take_until(sleep(patience));
         let all_unread = Sifted { unread: chunks, ..Sifted::default() };
-        let sort = async |mut sifted: Sifted, (chunk, is_needed)| {
-            if let Ok(is_needed) = is_needed {
-                sifted.unread.remove(&chunk);
-                sifted.needed.extend(bool::then_some(is_needed, chunk));
+        let sort = async |mut sifted: Sifted, (chunk, is_needed): (_, Result<_, Error>)| {
+            match is_needed {
+                Ok(is_needed) => {
+                    sifted.unread.remove(&chunk);
+                    sifted.needed.extend(bool::then_some(is_needed, chunk));
+                }
+                Err(cause) => match cause.unread() {
+                    Unread::Unknown => sifted.doubt = Some(cause),
+                    Unread::TakenDown | Unread::Flawed | Unread::Absent | Unread::Missing(_) => {}
+                },
             }
             sifted
         };
         reads.fold(all_unread, sort).await
-    }
-
-    /// A reader that says of a purged chunk that it is taken down, and not that it is unavailable.
-    pub(crate) async fn unpurged_reader(&self) -> Result<Reader, Error> {
-        let takedowns = self.takedowns().await?;
-        Ok(self.reader().with_filter(move |chunk| match takedowns.is_purged(&chunk) {
-            true => Err(Error::TakenDown(chunk)),
-            false => Ok(()),
-        }))
     }
 }
 
@@ -254,6 +283,14 @@ async fn ensure_none_under(
     reached.map(Error::TakenDown).or(found.unread).map_or(Ok(()), Err)
 }
 
+/// The empty folder's page, and a black and a white chunk. They say nothing of any record, and are never taken down:
+/// nobody could make a folder or save a blank page afterwards.
+pub(crate) fn blank_chunks(chunk_bytes: usize) -> BTreeMap<Address, Bytes> {
+    let [black, white] = [0, 0xFF].map(|byte| vec![byte; chunk_bytes].into());
+    let all = [Manifest::Entries(Vec::new()).encode(), black, white];
+    all.map(|chunk| (Address::of_chunk(&chunk), chunk)).into()
+}
+
 /// What one look at a network has shown.
 pub(crate) struct View {
     pub reader: Reader,
@@ -274,7 +311,9 @@ pub(crate) async fn cover_in<F: Future<Output = Result<View, Error>>>(
 ) -> Result<NetworkCover, Error> {
     let (found, strays) = cover_once(look().await?, lines, sparing, None).await?;
     let mut records = found.cover.lines.iter().flat_map(|line| line.spared_in_records.keys());
-    if sparing.earlier_versions || !records.any(|record| strays.contains(record)) {
+    // A search that has missed a record may have taken its parts for records, and must not overrule a second one.
+    let is_final = sparing.earlier_versions || found.doubt.is_some() || found.refusal.is_some();
+    if is_final || !records.any(|record| strays.contains(record)) {
         return Ok(found);
     }
     // Members list their chunks at different moments, so a page of a version that was being saved can be seen
@@ -289,7 +328,7 @@ async fn cover_once(
     sparing: &Sparing,
     seen: Option<&HashSet<Link>>,
 ) -> Result<(NetworkCover, HashSet<Link>), Error> {
-    let mut nameless = None;
+    let ((watch, reader), mut nameless) = (Watch::over(&reader), None);
     if let Some(stock) = stock {
         let network = (reader.clone(), takedowns, stock);
         let mut found = Nameless::find(network, &heads, lines, sparing).await?;
@@ -311,6 +350,7 @@ async fn cover_once(
         cover,
         needed,
         doubt,
+        refusal: watch.ensure_all_known().err(),
         pieces,
         witnesses,
         guessed,
@@ -328,10 +368,7 @@ pub(crate) async fn cover_names(
     sparing: &Sparing,
     (heads, nameless): (&BTreeMap<Name, Head>, Option<&Nameless>),
 ) -> Result<(Cover, BTreeSet<Address>), Error> {
-    // These say nothing of any record, and after a purge nobody could make a folder or save a blank page.
-    let [black, white] = [0, 0xFF].map(|byte| vec![byte; reader.source.chunk_bytes()].into());
-    let shared = [Manifest::Entries(Vec::new()).encode(), black, white];
-    let mut needed = BTreeSet::from(shared.map(|chunk| Address::of_chunk(&chunk)));
+    let mut needed = BTreeSet::from_iter(blank_chunks(reader.source.chunk_bytes()).into_keys());
     needed.extend(nameless.iter().flat_map(|nameless| &nameless.needed));
     let within_spared = Arc::new(Paths::within_spared(lines));
     let kept = sparing.kept.iter().map(|link| (link, Some(within_spared.clone())));
@@ -340,7 +377,7 @@ pub(crate) async fn cover_names(
         let given = Collection::nameless(link);
         vec![Collection { given_up: sparing.gives_up(&given.root), paths, ..given }]
     }));
-    let mut unread = None;
+    let mut unread = nameless.and_then(|nameless| nameless.unread_register.clone());
     let mut unread_in = nameless.map(|nameless| nameless.unread_in.clone()).unwrap_or_default();
     for (name, head) in heads {
         let looked_at = sparing.looked_at.get(name);

@@ -1,6 +1,6 @@
 //! Who has saved a chunk first, by the stamps that its keepers show. A copy keeps the stamp that it came with.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
 
 use futures_util::future::join_all;
@@ -19,7 +19,7 @@ use crate::{Client, Error, Root};
 /// Each has a call to every holder and spare under way.
 const STAMPS_AT_ONCE: usize = 16;
 
-/// What [`Client::stamped_by`] or [`Client::saved_by`] has found.
+/// What [`Client::stamped_by`] has found.
 #[derive(Default)]
 pub struct Stamped {
     /// The chunks that the publisher has written.
@@ -68,29 +68,19 @@ impl Client {
         })
     }
 
-    /// Those of `chunks` for which the first four keepers that answer all show a stamp by one of the `own` grants.
-    /// Fewer will do if no more answer. A chunk for which none does is undecided.
-    pub async fn saved_by(
+    /// For each of `chunks`, the grants whose stamps the first four keepers that answer show. Fewer will do if no more
+    /// answer.
+    pub async fn stamps(
         &self,
-        own: &BTreeSet<PublicKey>,
-        chunks: Vec<Address>,
-    ) -> Result<Stamped, Error> {
+        chunks: &BTreeSet<Address>,
+    ) -> Result<BTreeMap<Address, BTreeSet<PublicKey>>, Error> {
         let sections = &if chunks.is_empty() { Vec::new() } else { self.sections().await? };
-        let stamps = async |chunk| {
+        let stamps = async |chunk: &Address| {
             // So a keeper that is off holds nothing up as a rule.
-            let shown = FuturesUnordered::from_iter(self.ask_keepers(sections, chunk));
-            (chunk, shown.filter_map(ready).take(RECEIPTS).collect().await)
+            let shown = FuturesUnordered::from_iter(self.ask_keepers(sections, *chunk));
+            (*chunk, shown.filter_map(ready).take(RECEIPTS).collect().await)
         };
-        let judge = async |mut stamped: Stamped, (chunk, shown): (_, BTreeSet<PublicKey>)| {
-            if shown.is_empty() || own.is_empty() {
-                stamped.undecided += 1;
-            } else if shown.is_subset(own) {
-                stamped.chunks.insert(chunk);
-            }
-            stamped
-        };
-        let shown = stream::iter(chunks).map(stamps).buffer_unordered(STAMPS_AT_ONCE);
-        Ok(shown.fold(Stamped::default(), judge).await)
+        Ok(stream::iter(chunks).map(stamps).buffer_unordered(STAMPS_AT_ONCE).collect().await)
     }
 
     /// A call to each holder of `address` and then to each spare, for the publisher whose stamp it has.

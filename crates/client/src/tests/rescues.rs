@@ -327,3 +327,16 @@ async fn no_half_file_stays_of_a_file_whose_later_chunk_is_withdrawn_or_missing(
         assert_eq!(files(&out.path().join("got")).into_keys().next(), None, "after a get");
     }
 }
+
+#[tokio::test]
+async fn blank_chunks_are_made_up_and_a_long_note_for_times_is_not_written() {
+    let (memory, out) = (Memory::new(64 * KIB), tempdir().unwrap());
+    let scan = [vec![0xFF; 64 * KIB], vec![0; 64 * KIB], random(100)].concat();
+    let saved = Files::from([("scan".into(), scan)]);
+    let version = memory.save_version("maps", None, &save_files(&memory, &saved).await);
+    memory.state().chunks.retain(|_, chunk| chunk.len() < 64 * KIB);
+    save(&memory, &crate::times_note::wrap(1, &random(40 * KIB))).await;
+    assert!(!has_failed(&rescue((&memory, &[]), Some(&version), &[], out.path()).await));
+    assert_eq!(files(&out.path().join("maps")), saved);
+    assert_eq!(files(out.path()).len(), 1);
+}

@@ -69,7 +69,7 @@ impl Notices {
                 sleep(READ_EVERY).await;
             }
             match turns.next().expect("they never end") {
-                Order::Purge => self.order(seed, Order::Purge, &format!("purge {number}"))?,
+                Order::Purge => self.purge(seed, number)?,
                 Order::Undo => {
                     self.order(seed, Order::Undo, &format!("withdraw --undo {number}"))?
                 }
@@ -100,6 +100,16 @@ impl Notices {
             self.recorder.add(Event::Write(Written { seed, span, due: false, outcome }));
         });
         join_all(writes).await;
+    }
+
+    /// At once, so that it falls into the storm, and although nodes have gone. No record here shares a chunk.
+    fn purge(&self, seed: u64, number: u64) -> Result<String> {
+        let file = self.kit.dir.join("steward/withdrawals.json");
+        std::fs::write(
+            &file,
+            std::fs::read_to_string(&file)?.replace("\"signed_at", "\"was_signed_at"),
+        )?;
+        self.order(seed, Order::Purge, &format!("purge {number} --without-absent-nodes"))
     }
 
     /// Repeats a command until its notice is delivered, as the staff would. It is in force then, even if no

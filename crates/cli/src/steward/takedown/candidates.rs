@@ -3,14 +3,16 @@
 //! It prints a file for `purge --links`, from which a person deletes the lines of what should stay. Times are only
 //! shown: a publisher's clock can say anything.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use futures_util::StreamExt;
 use jiff::Timestamp;
-use sectionstore_client::{Client, CollectionVersion, Link, Root, text};
+use sectionstore_client::{
+    ChunkSource, Client, CollectionVersion, Error, Link, Root, Unread, text,
+};
 use sectionstore_protocol::{Address, Name, PublicKey};
 use sectionstore_steward::named::{Named, Versions};
 use serde::Serialize;
@@ -79,6 +81,14 @@ pub fn read_links(path: &Path) -> Result<Vec<Link>> {
     Ok(links)
 }
 
+/// The `links` of a register's page. Its grant may be a thief's, who can name a list that is none, or does not exist.
+pub fn listed(links: Result<Vec<Link>, Error>) -> Result<Vec<Link>> {
+    links.or_else(|cause| match cause.unread() {
+        Unread::Unknown => Err(cause).context("it is not known what that grant has listed"),
+        Unread::TakenDown | Unread::Flawed | Unread::Absent | Unread::Missing(_) => Ok(Vec::new()),
+    })
+}
+
 /// The names that the ledger has for the grants whose work is `chosen`.
 pub fn granted(steward: &Steward, chosen: &[&Withdrawal]) -> Vec<Name> {
     let mut grants = ledger::grants(&steward.dir).unwrap_or_default();
@@ -114,7 +124,7 @@ async fn of_grant(
             let mut pages = client.reader().pages(&name, &head, None).collect::<Vec<_>>().await;
             pages.sort_by_key(|page| page.number);
             for page in pages {
-                let links = page.links.unwrap_or_default().into_iter();
+                let links = listed(page.links)?.into_iter();
                 records.extend(links.map(|link| (link, format!("listed at {}", time(page.time)))));
             }
         } else if !name.is_register() {
@@ -127,8 +137,14 @@ async fn of_grant(
     }
     named.links.extend(records.iter().map(|(link, _)| link.clone()));
     let rest = written - &under(client, &named, written).await?;
-    let unlisted = client.reader().records_among(&rest).await;
-    records.extend(unlisted.into_iter().map(|link| (link, "not listed".into())));
+    // The bookmark of a listed record is among the rest too.
+    let shown = HashSet::<&Link>::from_iter(&named.links);
+    for link in client.reader().records_among(&rest).await? {
+        let is_piece = matches!(&link, Link::File(it) if it.bytes() <= client.chunk_bytes() as u64);
+        let known =
+            if is_piece { "a small file or a piece of one, not listed" } else { "not listed" };
+        records.extend((!shown.contains(&link)).then(|| (link, known.into())));
+    }
     Ok((runs, records))
 }
 
@@ -141,7 +157,13 @@ async fn of_path(
 ) -> Result<(Vec<Run>, Records)> {
     let places = Named::default().places(&[withdrawal], |_| true);
     let sparing = Search::default().sparing(steward, withdrawals, &[withdrawal], places);
-    let outcome = client.cover(&[withdrawal.line(true)], &sparing).await?.cover.lines.remove(0);
+    let mut found = client.cover(&[withdrawal.line(true)], &sparing).await?;
+    if let Some(cause) = found.refusal.or(found.cover.unread).or(found.doubt) {
+        note(format_args!(
+            "Careful: more records may have some of this, as not all can be read: {cause}"
+        ));
+    }
+    let outcome = found.cover.lines.remove(0);
     let names = withdrawal
         .named()
         .into_iter()

@@ -1,4 +1,4 @@
-//! The folder in which a purge saves all that it deletes.
+//! The folder in which a purge saves all that it deletes, and what those records share with others.
 //!
 //! | name | holds |
 //! |---|---|
@@ -17,11 +17,12 @@ use bytes::Bytes;
 use bytesize::ByteSize;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use sectionstore_client::cover::Place;
-use sectionstore_client::{ChunkSource, Client, text};
+use sectionstore_client::{ChunkSource, Client, Unread, text};
 use sectionstore_os::durable;
 use sectionstore_protocol::chunk::Chunk;
 use sectionstore_protocol::notice::{Piece, Takedowns};
 use sectionstore_protocol::{Address, Grant, Network};
+use sectionstore_steward::catalog::{Catalog, Entry};
 use sectionstore_steward::copies::{Index, Purge};
 use sectionstore_store::{Remains, chunk_file_tail, free_bytes};
 use tokio::task::spawn_blocking;
@@ -29,7 +30,7 @@ use tokio::task::spawn_blocking;
 use super::withdrawals::{Withdrawal, Withdrawals};
 use crate::console::{self, count, note, quoted};
 use crate::secret;
-use crate::steward::folder::beside;
+use crate::steward::folder::{Steward, beside};
 use crate::steward::steps::Draft;
 
 /// Of the folder beside the steward's.
@@ -55,6 +56,8 @@ pub struct CopyFlags {
 pub struct CopyFolder {
     pub dir: PathBuf,
     index: Index,
+    /// The numbers in the index of the purges that it was [opened](CopyFlags::open) for.
+    chosen: Vec<u64>,
     _lock: File,
 }
 
@@ -63,43 +66,44 @@ impl CopyFlags {
         !self.no_copy
     }
 
-    /// Where the copy of the withdrawals with these `numbers` belongs, if the steward's folder is `dir`.
-    pub fn path(&self, dir: &Path, all: &Withdrawals, numbers: &[u64]) -> Result<Option<PathBuf>> {
-        let these = all.all.iter().filter(|it| numbers.contains(&it.number));
-        let earlier = these.filter_map(|it| it.copy.clone()).find(|it| it.join(INDEX).exists());
-        let path = self.copy.clone().or(earlier).map_or_else(|| beside(dir, EXTENSION), Ok)?;
-        Ok(self.is_wanted().then_some(absolute(path)?))
+    /// The folder that `--copy` names.
+    fn named(&self) -> Result<Option<PathBuf>> {
+        self.copy.as_deref().map(one_name).transpose()
     }
 
-    /// The withdrawals whose copies are in the given or the usual folder, each with nothing withdrawn. The steward's
-    /// folder `dir` may not know of them.
-    pub fn copied(&self, dir: &Path) -> Result<Vec<Withdrawal>> {
-        let mut all = Vec::new();
-        for path in self.copy.iter().cloned().chain([beside(dir, EXTENSION)?]) {
-            let purges = read_index(&path)?.into_iter().flat_map(|index| index.purges);
-            all.extend(purges.map(|it| Withdrawal { withdrawn: BTreeSet::new(), ..it.withdrawal }));
-        }
-        Ok(all)
+    /// The `steward`'s record, once that knows the copies in the named and the usual folder. Both must be readable.
+    pub fn look(&self, steward: &Steward) -> Result<Withdrawals> {
+        let usual = beside(&steward.dir, EXTENSION)?;
+        look_for_copies(steward, &Vec::from_iter(self.copy.iter().cloned().chain([usual])))
     }
 
-    /// The folder that has the purges of the withdrawals with these `numbers`, and those.
+    /// Where a new copy of the withdrawals with these `numbers` belongs, if the steward's folder is `dir`.
+    pub fn path(&self, dir: &Path, known: &Catalog, numbers: &[u64]) -> Result<Option<PathBuf>> {
+        let earlier = numbers.iter().flat_map(|it| known.of(*it)).find_map(|it| it.at_hand.clone());
+        let path = self.named()?.or(earlier).map_or_else(|| beside(dir, EXTENSION), Ok)?;
+        Ok(self.is_wanted().then_some(path))
+    }
+
+    /// The folder that has the purges of the withdrawals with these `numbers`, and those under the numbers by which
+    /// they are `known`. See [`Catalog::find`] for `is_final`.
     pub fn open(
         &self,
-        (dir, network): (&Path, &Network),
-        all: &Withdrawals,
+        (known, network): (&Catalog, &Network),
         numbers: &[u64],
+        is_final: bool,
     ) -> Result<(CopyFolder, Vec<Purge>)> {
-        let path = self.path(dir, all, numbers)?.context("this needs the copy")?;
-        let lacks = |number| {
-            format!(
-                "{} has no copy of withdrawal {number}: if one was made elsewhere, name its folder with --copy",
-                quoted(&path)
-            )
+        let named = self.named()?;
+        let (path, entries) = known.find(numbers, named.as_deref(), is_final)?;
+        let mut folder = CopyFolder::make(path, network)?;
+        folder.chosen.extend(entries.iter().map(|entry| entry.filed_as));
+        let purge = |entry: &&Entry| {
+            let purge = folder.index.purges.iter().find(|it| entry.is(it)).cloned();
+            let mut purge =
+                purge.context("another command has just changed the copy: run this again")?;
+            purge.withdrawal.number = entry.withdrawal.number;
+            Ok(purge)
         };
-        ensure!(path.join(INDEX).exists(), lacks(numbers[0]));
-        let folder = CopyFolder::make(&path, network)?;
-        let purge = |it: &u64| folder.index.get(*it).cloned().with_context(|| lacks(*it));
-        let purges = numbers.iter().map(purge).collect::<Result<_>>()?;
+        let purges = entries.iter().map(purge).collect::<Result<_>>()?;
         Ok((folder, purges))
     }
 
@@ -114,7 +118,7 @@ impl CopyFlags {
         if new.is_empty() {
             return Ok(());
         }
-        let Some(path) = self.path(dir, &Withdrawals::default(), &[])? else {
+        let Some(path) = self.path(dir, &Catalog::default(), &[])? else {
             note("No copy is checked, so those chunks may be gone FOR GOOD.");
             return Ok(());
         };
@@ -162,19 +166,20 @@ impl CopyFolder {
         for left in entries(dir).chain(entries(&dir.join(CHUNKS))).filter(is_draft) {
             remove(&left.path())?;
         }
-        Ok(Self { dir: dir.into(), index, _lock: lock })
+        Ok(Self { dir: dir.into(), index, chosen: Vec::new(), _lock: lock })
     }
 
     /// Adds the chunks of these `purges`, and reads each back. After a failure, the folder is as it was.
     pub async fn save(&mut self, client: &Client, grant: &Grant, purges: Vec<Purge>) -> Result<()> {
         let chunks = BTreeSet::from_iter(purges.iter().flat_map(|it| &it.chunks).copied());
+        let shared = &BTreeSet::from_iter(purges.iter().flat_map(Purge::files)) - &chunks;
         let (before, name) = (self.index.clone(), quoted(&self.dir));
         let failure = || format!("nothing is purged, as the copy cannot be saved in {name}");
         let mut next = before.clone();
         purges.into_iter().try_for_each(|it| next.add(it)).with_context(failure)?;
         let saved = async {
             self.change_to(next)?;
-            self.fetch(client, grant, &chunks).await
+            self.fetch(client, grant, (&chunks, &shared)).await
         };
         let saved = saved.await.with_context(failure);
         if saved.is_err() {
@@ -187,15 +192,21 @@ impl CopyFolder {
         &self,
         client: &Client,
         grant: &Grant,
-        chunks: &BTreeSet<Address>,
+        (chunks, shared): (&BTreeSet<Address>, &BTreeSet<Address>),
     ) -> Result<()> {
-        let most = ByteSize(chunks.len() as u64 * client.chunk_bytes() as u64);
+        let most = ByteSize((chunks.len() + shared.len()) as u64 * client.chunk_bytes() as u64);
         let (bar, has_failed) = (console::progress("copying {bytes}"), std::cell::Cell::new(false));
         let save = async |address: Address| {
             if has_failed.get() || self.read(address).await.is_some() {
                 return Ok(());
             }
-            let bytes = client.read(address, None, 0).await?;
+            let bytes = match client.read(address, None, 0).await {
+                // The purge leaves that chunk as it is, and anyone can publish a link that leads nowhere.
+                Err(it) if shared.contains(&address) && it.unread() != Unread::Unknown => {
+                    return Ok(());
+                }
+                read => read?,
+            };
             bar.inc(bytes.len() as u64);
             let chunk = Chunk { stamp: grant.stamp(client.network(), address), bytes };
             let (dir, path) = (self.dir.clone(), self.file(&address));
@@ -214,7 +225,9 @@ impl CopyFolder {
                 .context("its disk does not give back what was written")
         };
         // Each write ends before the caller deletes what has been written.
-        let ends = stream::iter(chunks.iter().copied()).map(save).buffer_unordered(CHUNKS_AT_ONCE);
+        let ends = stream::iter(chunks.iter().chain(shared).copied())
+            .map(save)
+            .buffer_unordered(CHUNKS_AT_ONCE);
         let ends = ends.inspect_err(|_| has_failed.set(true));
         ends.fold(Ok(()), async |first, next| first.and(next)).await
     }
@@ -233,13 +246,9 @@ impl CopyFolder {
         checks.filter_map(std::future::ready).collect().await
     }
 
-    /// Deletes the copies of these withdrawals, and gives the numbers of the others that keep some of their chunks.
-    pub fn forget(&mut self, numbers: &[u64]) -> Result<Vec<u64>> {
-        let (next, gone) =
-            (self.index.without(numbers), numbers.iter().filter_map(|it| self.index.get(*it)));
-        let keeps = |it: &&Purge| gone.clone().any(|gone| !gone.chunks.is_disjoint(&it.chunks));
-        let others = next.purges.iter().filter(keeps).map(|it| it.withdrawal.number).collect();
-        self.change_to(next).map(|()| others)
+    /// Deletes the copies that it was opened for.
+    pub fn forget(&mut self) -> Result<()> {
+        self.change_to(self.index.without(&self.chosen))
     }
 
     fn change_to(&mut self, next: Index) -> Result<()> {
@@ -277,7 +286,7 @@ impl CopyFolder {
 pub fn lacking(purges: &[Purge], all: &Withdrawals, takedowns: &Takedowns) -> Vec<String> {
     let warn = |Purge { withdrawal, .. }: &Purge| {
         let known = all.all.iter().filter(|it| it.is_same(withdrawal)).chain([withdrawal]);
-        let mut rest = BTreeSet::from_iter(known.flat_map(|it| &it.purged));
+        let mut rest = BTreeSet::from_iter(known.flat_map(|it| it.purged.union(&it.relies_on)));
         rest.retain(|it| takedowns.is_purged(it) && !purges.iter().any(|p| p.chunks.contains(it)));
         (!rest.is_empty()).then(|| {
             format!(
@@ -291,21 +300,57 @@ pub fn lacking(purges: &[Purge], all: &Withdrawals, takedowns: &Takedowns) -> Ve
     purges.iter().filter_map(warn).collect()
 }
 
-/// Names the copies that the steward's folder `dir` leads to. Staff may hold them only for a time.
-pub fn remind(dir: &Path, withdrawals: &Withdrawals) -> Result<()> {
-    let noted = withdrawals.all.iter().filter_map(|it| it.copy.clone());
-    for path in BTreeSet::from_iter(noted.chain([beside(dir, EXTENSION)?])) {
-        // One that is in a safe, or unreadable, must not stop the listing.
-        for Purge { withdrawal, .. } in
-            read_index(&path).ok().flatten().into_iter().flat_map(|it| it.purges)
-        {
-            let (path, Withdrawal { number, what, .. }) = (quoted(&path), withdrawal);
-            note(format_args!(
-                "{path} has a copy of withdrawal {number} ({what}), until `steward purge --forget {number}`."
-            ));
+/// Names these `copies`. Staff may hold them only for a time.
+pub fn remind<'a>(copies: impl IntoIterator<Item = &'a Entry>) {
+    for entry in copies {
+        let (path, Withdrawal { number, what, .. }) =
+            (quoted(entry.folder.as_ref()), &entry.withdrawal);
+        let flag = if entry.is_doubtful { format!(" --copy {path}") } else { String::new() };
+        let has = if entry.at_hand.is_some() { "has" } else { "is away, and had" };
+        note(format_args!(
+            "{path} {has} a copy of withdrawal {number} ({what}), until `steward purge --forget {number}{flag}`."
+        ));
+    }
+}
+
+/// The `steward`'s record, once that [knows](find_copies) all copies that are at hand, and has stored that.
+pub fn look_for_copies(steward: &Steward, needed: &[PathBuf]) -> Result<Withdrawals> {
+    let mut withdrawals = Withdrawals::load(&steward.dir)?;
+    let before = serde_json::to_string(&withdrawals.copies)?;
+    find_copies(steward, &mut withdrawals, needed)?;
+    if before != serde_json::to_string(&withdrawals.copies)? {
+        withdrawals.save(&steward.dir)?;
+    }
+    Ok(withdrawals)
+}
+
+/// Has the `withdrawals` learn of the copies in the `needed` folders, the usual one, and those that they know. Fails if
+/// one of the first has an index that cannot be read. Any other then counts as away, as no withdrawal must wait for it.
+pub fn find_copies(
+    steward: &Steward,
+    withdrawals: &mut Withdrawals,
+    needed: &[PathBuf],
+) -> Result<()> {
+    let noted = withdrawals.copies.entries().iter().map(|entry| PathBuf::from(&entry.folder));
+    let mut at_hand = Vec::<(PathBuf, Index)>::new();
+    for path in needed.iter().cloned().chain(noted).chain([beside(&steward.dir, EXTENSION)?]) {
+        let name = one_name(&path)?;
+        if at_hand.iter().all(|it| it.0 != name) {
+            let index = match read_index(&name) {
+                Err(_) if !needed.contains(&path) => None,
+                index => index?,
+            };
+            at_hand
+                .extend(index.filter(|it| it.network == steward.network.id()).map(|it| (name, it)));
         }
     }
+    withdrawals.learn(&at_hand);
     Ok(())
+}
+
+/// The same for all paths that lead to one folder, if that exists.
+fn one_name(path: &Path) -> Result<PathBuf> {
+    Ok(path.canonicalize().or_else(|_| absolute(path))?)
 }
 
 fn read_index(dir: &Path) -> Result<Option<Index>> {

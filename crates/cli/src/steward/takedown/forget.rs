@@ -6,17 +6,20 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use sectionstore_client::cover::TakedownLine;
 use sectionstore_client::{Client, Reference, Root};
-use sectionstore_protocol::notice::Takedowns;
+use sectionstore_protocol::Address;
+use sectionstore_protocol::notice::Takedown;
+use sectionstore_steward::catalog::{Catalog, Entry};
 use sectionstore_steward::copies;
 use serde_json::json;
 
-use super::copy::lacking;
+use super::copy::{lacking, remind};
 use super::purge::Purge;
 use super::search::give_up_flags;
-use super::withdrawals::Withdrawals;
+use super::undelivered;
+use super::withdrawals::{Withdrawal, Withdrawals};
 use crate::console::{self, Console, count, note, quoted};
 use crate::steward::folder::Steward;
 
@@ -26,15 +29,22 @@ pub async fn run(
     args: &Purge,
     client: &Client,
     steward: &Steward,
-    mut withdrawals: Withdrawals,
+    withdrawals: Withdrawals,
     console: Console,
 ) -> Result<()> {
-    let (dir, numbers) = (&steward.dir, args.typed_numbers());
+    if !args.copy.is_wanted() {
+        return give_up(args, steward, &withdrawals, console).await;
+    }
+    let numbers = args.typed_numbers();
     let (mut copy, purges) =
-        args.copy.open((dir, &steward.network), &withdrawals, &args.numbers)?;
+        args.copy.open((&withdrawals.copies, &steward.network), &args.numbers, true)?;
+    let chunks = BTreeSet::from_iter(purges.iter().flat_map(|it| &it.chunks).copied());
+    undelivered::ensure_voided(client, steward, &chunks, (NOTHING, args.numbers[0])).await?;
     let takedowns = client.fresh_takedowns().await?;
-    let unpurged = purges.iter().flat_map(|it| &it.chunks).filter(|it| !takedowns.is_purged(it));
-    let unsaved = client.sift(copy.sound(unpurged.copied()).await, Duration::MAX).await.unread;
+    let (last, unpurged): (BTreeSet<_>, _) = chunks.iter().partition(|it| takedowns.is_purged(it));
+    let unsaved = client.sift(copy.sound(unpurged).await, Duration::MAX).await.missing();
+    let unsaved =
+        unsaved.with_context(|| format!("{NOTHING}, as it is not known what the nodes have"))?;
     let is_returning = |it: &copies::Purge| {
         withdrawals.all.iter().any(|own| own.is_returning && own.is_same(&it.withdrawal))
     };
@@ -42,8 +52,18 @@ pub async fn run(
         unsaved.is_empty() && !purges.iter().any(is_returning),
         "{NOTHING}, as an undo has not put all of it back: run `steward purge --undo {numbers}` first"
     );
-    withdrawals.keep_sparing(&args.search.spare);
-    ensure_unneeded(args, (client, steward, &withdrawals), &purges, &takedowns).await?;
+    let rest = withdrawals.copies.without(&args.numbers, Some(&copy.dir));
+    let purged = takedowns.all(Takedown::Purged).collect();
+    let is_other = |it: &&Entry| purges.iter().all(|own| !own.withdrawal.is_same(&it.withdrawal));
+    if let Some(Entry { withdrawal, .. }) = rest.broken_by(&last, &purged).find(is_other) {
+        bail!(
+            "{NOTHING}, as the purge of withdrawal {} ({}) could not be undone without it: forget that copy first, or \
+             run `steward purge --undo {numbers}`",
+            withdrawal.number,
+            withdrawal.what
+        );
+    }
+    ensure_unneeded(args, (client, steward, &withdrawals), &purges, last).await?;
 
     let (mut text, mut shown) = (Vec::new(), Vec::new());
     for copies::Purge { withdrawal, chunks, .. } in &purges {
@@ -60,34 +80,54 @@ pub async fn run(
     text.extend(warnings.iter().map(|warning| format!("Careful: {warning}")));
     console.report(&json!({ "forgotten": shown, "warnings": warnings }), text.join("\n"))?;
     console::confirm(args.common.yes, "this cannot be undone").await?;
-    args.store_spares(client).await?;
-    let others = copy.forget(&args.numbers)?;
-    let mut stored = Withdrawals::load(dir)?;
-    for it in stored.all.iter_mut().filter(|it| purges.iter().any(|one| one.withdrawal.is_same(it)))
-    {
-        (it.copy, it.relies_on) = (None, BTreeSet::new());
-    }
-    stored.save(dir)?;
+    copy.forget()?;
     note("The copy is deleted. Delete its backups too.");
-    for number in others {
-        note(format_args!(
-            "Careful: some of the same is still in {}, until `steward purge --forget {number}`.",
-            quoted(&copy.dir)
-        ));
+    let others = Vec::from_iter(rest.entries().iter().filter(|it| it.has_any(&chunks)));
+    if !others.is_empty() {
+        note("Careful: other copies still have some of the same.");
+        remind(others);
     }
-    Ok(())
+    store(steward, rest)
 }
 
-/// Fails if a record has a purged chunk of these `purges`, and neither they nor `--give-up` have named it.
+/// With `--no-copy`: the folder stops keeping track of copies that are lost, or that another steward's folder has deleted.
+async fn give_up(
+    args: &Purge,
+    steward: &Steward,
+    withdrawals: &Withdrawals,
+    console: Console,
+) -> Result<()> {
+    let (mut text, mut shown) = (Vec::new(), Vec::new());
+    for &number in &args.numbers {
+        let away = Vec::from_iter(withdrawals.copies.of(number).filter(|it| it.at_hand.is_none()));
+        ensure!(!away.is_empty(), "no copy of withdrawal {number} is away: leave out --no-copy");
+        for Entry { withdrawal: Withdrawal { what, .. }, folder, .. } in away {
+            let folder = quoted(folder.as_ref());
+            text.push(format!(
+                "This gives up the copy of withdrawal {number} ({what}) that was in {folder}."
+            ));
+            shown.push(json!({ "number": number, "what": what, "chunks": 0 }));
+        }
+    }
+    console.report(&json!({ "forgotten": shown, "warnings": [] }), text.join("\n"))?;
+    console::confirm(args.common.yes, "later purges may delete what its undo would need").await?;
+    store(steward, withdrawals.copies.without(&args.numbers, None))
+}
+
+fn store(steward: &Steward, copies: Catalog) -> Result<()> {
+    let mut stored = Withdrawals::load(&steward.dir)?;
+    stored.copies = copies;
+    stored.save(&steward.dir)
+}
+
+/// Fails if a record has one of the `purged` chunks of these `purges`, and neither they nor `--give-up` have named it.
 async fn ensure_unneeded(
     args: &Purge,
     (client, steward, withdrawals): (&Client, &Steward, &Withdrawals),
     purges: &[copies::Purge],
-    takedowns: &Takedowns,
+    purged: BTreeSet<Address>,
 ) -> Result<()> {
     let chosen = Vec::from_iter(purges.iter().map(|it| &it.withdrawal));
-    let purged = purges.iter().flat_map(|it| &it.chunks).filter(|it| takedowns.is_purged(it));
-    let purged = BTreeSet::from_iter(purged.copied());
     if purged.is_empty() {
         return Ok(());
     }
@@ -113,5 +153,5 @@ async fn ensure_unneeded(
             give_up_flags(BTreeSet::from_iter(roots))
         );
     }
-    args.search.ensure_no_outage(client, &chosen, &found, NOTHING).await
+    args.search.ensure_no_outage(client, &found, NOTHING).await
 }

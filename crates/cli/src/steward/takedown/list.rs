@@ -75,7 +75,7 @@ pub async fn list(
             ));
         }
     }
-    super::copy::remind(dir, withdrawals)?;
+    super::copy::remind(withdrawals.copies.entries());
     let served = withdrawals.withdrawn().iter().filter(|c| takedowns.of(c).is_none()).count();
     ensure!(
         served == 0,

@@ -6,6 +6,7 @@ mod forget;
 mod list;
 mod outage;
 mod purge;
+mod records;
 mod refusal;
 mod related;
 mod savers;
@@ -18,7 +19,7 @@ mod unpurge;
 mod withdraw;
 mod withdrawals;
 
-pub use copy::CopyFlags;
+pub use copy::{CopyFlags, look_for_copies};
 pub use purge::Purge;
 pub use withdraw::Withdraw;
 pub use withdrawals::Withdrawals;

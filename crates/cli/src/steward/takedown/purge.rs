@@ -5,10 +5,11 @@
 //! the steward's word it saves a [copy](super::copy), and only then does the root sign.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::slice::from_ref;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use sectionstore_client::cover::{LineOutcome, Place, TakedownLine};
 use sectionstore_client::{Client, Link, NetworkCover, Reference, Root, Sparing};
@@ -19,13 +20,14 @@ use sectionstore_steward::named::{Named, Versions};
 use sectionstore_steward::withdrawal::leave_what_others_need;
 use serde_json::json;
 
-use super::copy::{CopyFlags, CopyFolder, remind};
-use super::savers::{leave_what_others_saved, note_savers};
+use super::copy::{CopyFlags, CopyFolder, find_copies, remind};
+use super::savers::Savers;
 use super::search::{Search, give_up_flags};
 use super::withdraw::kept_by_records;
 use super::withdrawals::{UNRECORDED, Withdrawal, Withdrawals};
-use super::{candidates, forget, spares, unpurge};
+use super::{candidates, forget, records, spares, unpurge};
 use crate::console::{self, Console, count, note, program, quoted};
+use crate::secret;
 use crate::steward::adopt;
 use crate::steward::announce::store_and_deliver;
 use crate::steward::folder::Steward;
@@ -40,8 +42,6 @@ const NOTES_ARRIVE_WITHIN: Duration = Duration::from_secs(35);
 const LAST_LOOKS: usize = 8;
 /// A look that takes no longer leaves no more time for a version than the notice takes to spread.
 const QUICK_LOOK: Duration = Duration::from_secs(3);
-/// The shared chunks that are noted for one withdrawal: 13 MB. A stranger's folder may list a whole collection.
-const MOST_SHARED: usize = 200_000;
 /// No search can rule this out, as such a record leaves no trace.
 const INSIDE: &str = "If 0.3.0 or the library has also saved a part of this as a record of its own, that goes too, \
                       unless you give its link with --spare.";
@@ -67,8 +67,8 @@ pub struct Purge {
     /// Put the purged chunks back from the copy. They stay withdrawn
     #[arg(long, group = "back", conflicts_with_all = ["no_copy", "spare", "give_up"])]
     undo: bool,
-    /// Delete the copy for good, unless a record has turned up that needs it
-    #[arg(long, group = "back", conflicts_with_all = ["no_copy", "gather", "deliver"])]
+    /// Delete the copy for good, unless a record has turned up that needs it. With --no-copy, note that it is gone already
+    #[arg(long, group = "back", conflicts_with_all = ["gather", "deliver"])]
     forget: bool,
     /// Delete even the chunks that another grant had saved first. A record without a name may lose them
     #[arg(long, conflicts_with = "back")]
@@ -98,11 +98,18 @@ impl Purge {
     pub async fn run(mut self, console: Console) -> Result<()> {
         self.numbers = BTreeSet::from_iter(self.numbers).into_iter().collect();
         let links = self.links.as_deref().map(candidates::read_links).transpose()?;
-        let work = async |client: &Client, steward, withdrawals| match (self.undo, self.forget) {
-            (true, _) => unpurge::run(&self, client, steward, withdrawals, console).await,
-            (_, true) => forget::run(&self, client, &steward, withdrawals, console).await,
-            _ => {
-                self.purge(client, (steward, withdrawals), links.unwrap_or_default(), console).await
+        let work = async |client: &Client, steward: Steward, _| {
+            self.store_spares(client).await?;
+            let withdrawals = self.copy.look(&steward)?.without_unsigned_purges(&steward.notices);
+            match (self.undo, self.forget) {
+                (true, _) => unpurge::run(&self, client, steward, withdrawals, console).await,
+                (_, true) => forget::run(&self, client, &steward, withdrawals, console).await,
+                _ => {
+                    let (links, dir) = (links.unwrap_or_default(), steward.dir.clone());
+                    let ended = self.purge(client, (steward, withdrawals), links, console).await;
+                    // One that fails or only gathers may have left a copy too.
+                    ended.and(Steward::open(&dir).and_then(|it| self.copy.look(&it).map(drop)))
+                }
             }
         };
         self.common.run(work).await
@@ -119,26 +126,28 @@ impl Purge {
         let dir = &self.common.folder.dir;
         let mut root = self.root.open(dir, &steward.network)?;
         root.trust(&steward.notices);
-        let copy = self.copy.path(dir, &withdrawals, &self.numbers)?;
+        let copy = self.copy.path(dir, &withdrawals.copies, &self.numbers)?;
         copy.as_deref().map(CopyFolder::ensure_fits).transpose()?;
         let before = purged_so_far(&steward.notices, &withdrawals)?;
         let mut plan = self.search(client, &steward, &mut withdrawals, (links, &before)).await?;
-        self.narrow(client, &mut plan, &mut withdrawals, &before).await?;
+        let savers = self.narrow(client, &mut plan, &mut withdrawals, &before).await?;
         let new = &plan.goes - &before;
-        let copy = copy.filter(|_| !new.is_empty());
-        if copy.is_some() {
-            note_shared(client, &plan, &mut withdrawals).await?;
+        let mut copied = Vec::new();
+        if copy.is_some() && !new.is_empty() {
+            copied = self.to_copy(client, (&plan, &savers), &withdrawals, &before).await?;
         }
-        let copied = report(client, &mut plan, &mut withdrawals, (&new, copy.clone()), console)?;
+        let copy = copy.filter(|_| !copied.is_empty());
+        report(client, &mut plan, &mut withdrawals, (&new, copy.as_deref(), &copied), console)?;
         let warning = if self.copy.is_wanted() { COPIED } else { FOR_GOOD };
         console::confirm(self.common.yes || self.root.are_apart(), warning).await?;
 
         let began = Instant::now();
-        self.store_spares(client).await?;
         let mut folder =
             copy.as_deref().map(|it| CopyFolder::make(it, client.network())).transpose()?;
+        let numbers = typed(copied.iter().map(|it| &it.withdrawal.number));
         if let Some(folder) = &mut folder {
             folder.save(client, &adopt::grant(&steward), copied).await?;
+            find_copies(&steward, &mut withdrawals, from_ref(&folder.dir))?;
         }
         // The search for records without a name reads all over again, which is of use only after a pause.
         let has_asked = !self.common.yes && !self.root.are_apart();
@@ -150,7 +159,6 @@ impl Purge {
         let draft = root.draft(&steward.notices, |notice| notice.purged = list)?;
         root.sign(Draft { pieces, ..draft }, &mut steward.notices)?;
         let signed = steward.notices.brief();
-        withdrawals.bookmarked = Withdrawals::load(dir)?.bookmarked;
         // First, so that the same command can finish what a failure has left.
         let record = || withdrawals.save(dir);
         let delivered = store_and_deliver(client, steward, Notices::root_alone, record).await?;
@@ -160,7 +168,7 @@ impl Purge {
             "Nodes delete their copies within seconds, and those that are off when they next start.",
         );
         if let Some(copy) = copy {
-            let (program, numbers) = (program(), self.typed_numbers());
+            let program = program();
             note(format_args!(
                 "The only copy is now in {}. Keep it as safe as the root key.\n\
                  To put it back: {program} steward purge --undo {numbers}\n\
@@ -169,17 +177,17 @@ impl Purge {
             ));
         } else {
             // An earlier purge may have copied what staff may not hold.
-            remind(dir, &withdrawals)?;
+            remind(withdrawals.copies.entries().iter().filter(|it| it.has_any(&plan.goes)));
         }
         Ok(())
     }
 
     pub(super) fn typed_numbers(&self) -> String {
-        Vec::from_iter(self.numbers.iter().map(u64::to_string)).join(" ")
+        typed(&self.numbers)
     }
 
-    /// Keeps only the links of `--spare`, as the command may yet end before it signs.
-    pub(super) async fn store_spares(&self, client: &Client) -> Result<()> {
+    /// Keeps the links of `--spare` before anything can fail, as the advice then may be to run other commands.
+    async fn store_spares(&self, client: &Client) -> Result<()> {
         let dir = &self.common.folder.dir;
         let mut stored = Withdrawals::load(dir)?;
         if !self.search.spare.is_empty() {
@@ -212,7 +220,6 @@ impl Purge {
         if await_notes(withdrawals, &chosen, &takedowns).await {
             withdrawals.save(&steward.dir)?;
         }
-        withdrawals.keep_sparing(&self.search.spare);
         withdrawals.end_old_spares(&chosen);
         let these = Vec::from_iter(chosen.iter().map(|at| &withdrawals.all[*at]));
         let mut lines = Vec::from_iter(these.iter().map(|it| it.line(true)));
@@ -224,14 +231,19 @@ impl Purge {
         let sparing = self.search.sparing(steward, withdrawals, &these, places);
         let found = self.search.cover(client, &lines, &sparing, NOTHING).await?;
 
+        records::ensure_none_missed(
+            (client, steward, &takedowns),
+            withdrawals,
+            &chosen,
+            &self.search,
+        )
+        .await?;
+
         let covered = found.cover.lines.iter().flat_map(|line| &line.covered);
         let mut goes = BTreeSet::from_iter(covered.copied());
-        let copied = self.copy.copied(&steward.dir)?;
-        let others = withdrawals
-            .all
-            .iter()
-            .chain(&copied)
-            .filter(|it| !these.iter().any(|one| one.is_same(it)));
+        let copied = withdrawals.copies.entries().iter().map(|entry| &entry.withdrawal);
+        let others = withdrawals.all.iter().chain(copied);
+        let others = others.filter(|it| !these.iter().any(|one| one.is_same(it)));
         let shared = kept_by_withdrawals(&leave_what_others_need(others, &mut goes, before));
         ensure!(
             goes.iter().all(|chunk| takedowns.of(chunk).is_some()),
@@ -253,34 +265,70 @@ impl Purge {
         Plan { chosen, sparing, found, goes, warnings, .. }: &mut Plan,
         withdrawals: &mut Withdrawals,
         before: &BTreeSet<Address>,
-    ) -> Result<()> {
+    ) -> Result<Savers> {
         // An earlier purge may have taken some, and their stamps with them.
         let gone = Vec::from_iter(goes.extract_if(.., |chunk| before.contains(chunk)));
         let sifted = client.sift(goes.clone(), Duration::MAX).await;
         goes.retain(|chunk| !sifted.needed.contains(chunk) && !sifted.unread.contains(chunk));
+        let missing =
+            sifted.missing().context("nothing is purged, as not all of it can be read")?;
+        let stewards = sparing.nameless.iter().flat_map(|it| it.adopters.clone()).collect();
+        let savers = Savers::ask(client, withdrawals, goes, stewards).await?;
         if !self.whoever_saved {
             let chosen = chosen.iter().copied().zip(&found.cover.lines);
-            let stewards = sparing.nameless.as_ref().map_or(&[][..], |it| &it.adopters);
-            warnings.extend(
-                leave_what_others_saved(client, withdrawals, chosen, (goes, stewards)).await?,
-            );
+            warnings
+                .extend(savers.leave_what_others_saved(client, withdrawals, chosen, goes).await?);
         }
-        let these = Vec::from_iter(chosen.iter().map(|at| &withdrawals.all[*at]));
         if !goes.is_empty() {
-            self.search.ensure_no_outage(client, &these, found, NOTHING).await?;
+            self.search.ensure_no_outage(client, found, NOTHING).await?;
         }
-        let has_any = these.iter().any(|it| !it.purged.is_empty());
-        note_savers(client, withdrawals, goes).await?;
+        let has_any = chosen.iter().any(|at| !withdrawals.all[*at].purged.is_empty());
+        savers.note_tops(client, withdrawals, goes).await?;
         goes.extend(gone);
-        if !sifted.unread.is_empty() {
+        if !missing.is_empty() {
             let unread = format!(
                 "no node gives {} now, and what cannot be read is not purged: try again later",
-                count(sifted.unread.len(), "chunk")
+                count(missing.len(), "chunk")
             );
             ensure!(has_any || !goes.is_empty(), "{unread}");
             warnings.push(unread);
         }
-        Ok(())
+        Ok(savers)
+    }
+
+    /// What the copy is to have for each withdrawal of the `plan` that loses a chunk. The root's list has those `before`.
+    async fn to_copy(
+        &self,
+        client: &Client,
+        (plan, savers): (&Plan, &Savers),
+        withdrawals: &Withdrawals,
+        before: &BTreeSet<Address>,
+    ) -> Result<Vec<copies::Purge>> {
+        let (places, mut copied) = (plan.sparing.named.clone().unwrap_or_default(), Vec::new());
+        let new = &plan.goes - before;
+        for at in &plan.chosen {
+            let mut it = withdrawals.all[*at].clone();
+            let gone = it.note_purge(&plan.goes);
+            let records = records::of(client, &it, &places).await?;
+            it.relies_on =
+                &(&records::chunks(client, records, &self.search).await? - &gone) - before;
+            // An earlier purge has deleted the pages that lead to these.
+            let earlier = withdrawals.copies.entries().iter().map(|entry| &entry.withdrawal);
+            let earlier = Vec::from_iter(earlier.filter(|earlier| earlier.is_same(&it)));
+            it.relies_on.extend(earlier.iter().flat_map(|earlier| &earlier.relies_on));
+            let chunks = &(&gone | &it.relies_on) & &new;
+            if !chunks.is_empty() {
+                let id = u64::from_le_bytes(secret::entropy()?.as_chunks().0[0]);
+                let (places, savers) = (places.clone(), savers.to_keep(&chunks));
+                copied.push(copies::Purge {
+                    id,
+                    places,
+                    savers,
+                    ..copies::Purge::new(it, chunks, before)
+                });
+            }
+        }
+        Ok(copied)
     }
 
     /// The indices of the withdrawals to purge.
@@ -341,20 +389,22 @@ impl Purge {
     }
 }
 
-/// Moves what goes to each withdrawal's purged chunks, and shows that. Gives what the `copy` is to have of the `new` ones.
+fn typed<'a>(numbers: impl IntoIterator<Item = &'a u64>) -> String {
+    Vec::from_iter(numbers.into_iter().map(u64::to_string)).join(" ")
+}
+
+/// Moves what goes to each withdrawal's purged chunks, and shows that. Some are `new`, and are `copied` into `copy`.
 fn report(
     client: &Client,
     Plan { chosen, sparing, lines, found, goes, warnings, .. }: &mut Plan,
     withdrawals: &mut Withdrawals,
-    (new, copy): (&BTreeSet<Address>, Option<PathBuf>),
+    (new, copy, copied): (&BTreeSet<Address>, Option<&Path>, &[copies::Purge]),
     console: Console,
-) -> Result<Vec<copies::Purge>> {
-    let (mut text, mut shown, mut copied) = (Vec::new(), Vec::new(), Vec::new());
+) -> Result<()> {
+    let (mut text, mut shown) = (Vec::new(), Vec::new());
     for ((at, line), outcome) in chosen.iter().zip(&*lines).zip(&found.cover.lines) {
         let withdrawal = &mut withdrawals.all[*at];
-        let gone = BTreeSet::from_iter(withdrawal.withdrawn.extract_if(.., |c| goes.contains(c)));
-        withdrawal.purged.extend(&gone);
-        withdrawal.is_returning = false;
+        let gone = withdrawal.note_purge(goes);
         text.push(deletion(withdrawal, gone.len(), outcome));
         shown.push(withdrawal.describe(outcome.spared));
         warnings.extend(kept_unnamed(withdrawal, line));
@@ -363,15 +413,6 @@ fn report(
             outcome,
             "give --links a file with these",
         ));
-        let chunks = &(&gone | &withdrawal.relies_on) & new;
-        if copy.is_some() && !chunks.is_empty() {
-            withdrawal.copy = copy.clone();
-            copied.push(copies::Purge {
-                withdrawal: withdrawal.clone(),
-                places: sparing.named.clone().unwrap_or_default(),
-                chunks,
-            });
-        }
     }
     let is_wide =
         |it: &Place| matches!(it, Place::Unchanged(_, all, ..) if all.start() != all.end());
@@ -385,9 +426,11 @@ fn report(
         text.push(INSIDE.into());
     }
     text.extend(copy.iter().map(|copy| format!("It first saves a copy in {}.", quoted(copy))));
+    text.extend(copied.iter().filter(|it| it.shared.is_empty()).filter_map(left_out));
     text.extend(warnings.iter().map(|warning| format!("Careful: {warning}")));
+    let copy = copy.map(Path::to_string_lossy);
     let json = json!({ "withdrawals": shown, "copy": copy, "warnings": warnings });
-    console.report(&json, text.join("\n")).map(|()| copied)
+    console.report(&json, text.join("\n"))
 }
 
 /// The root's list of purged chunks. One that has not come whole is never taken for a shorter one.
@@ -432,7 +475,7 @@ async fn await_notes(
     chosen: &BTreeSet<usize>,
     takedowns: &Takedowns,
 ) -> bool {
-    let is_new = |it: &Withdrawal| it.signed_at.is_some() && !it.is_one_chunk();
+    let is_new = |it: &Withdrawal| it.signed_at.is_some();
     if !chosen.iter().any(|at| is_new(&withdrawals.all[*at])) {
         return false;
     }
@@ -458,27 +501,15 @@ fn kept_by_withdrawals(numbers: &BTreeSet<u64>) -> Option<String> {
     })
 }
 
-/// Notes what the copies of the `chosen` withdrawals will lack of their records.
-async fn note_shared(client: &Client, plan: &Plan, withdrawals: &mut Withdrawals) -> Result<()> {
-    for at in &plan.chosen {
-        let it = &mut withdrawals.all[*at];
-        let mut lines = vec![it.line(false)];
-        if it.written_by.is_some() {
-            let records = plan.sparing.named.iter().flatten();
-            lines = Vec::from_iter(records.filter_map(|place| match place {
-                Place::Record(link, path) => Some(TakedownLine::new(link.clone(), path.clone())),
-                _ => None,
-            }));
-        }
-        let under = client.chunks_under(&lines).await?.into_iter();
-        let room = MOST_SHARED.saturating_sub(it.relies_on.len());
-        it.relies_on.extend(
-            under
-                .filter(|chunk| !(it.withdrawn.contains(chunk) && plan.goes.contains(chunk)))
-                .take(room),
-        );
-    }
-    Ok(())
+/// Says what a copy lacks of its records, if it has none of the chunks that they share.
+fn left_out(copies::Purge { withdrawal, chunks, .. }: &copies::Purge) -> Option<String> {
+    let (number, left) = (withdrawal.number, withdrawal.relies_on.difference(chunks).count());
+    (left > 0).then(|| {
+        format!(
+            "The copy of withdrawal {number} lacks {} of its records, which later purges leave until it is forgotten.",
+            count(left, "other chunk")
+        )
+    })
 }
 
 /// The advice for what a grant has written beside the chunks of its `line`.

@@ -63,16 +63,22 @@ impl Search {
         sparing
     }
 
+    /// Whether `--give-up` names this version or link.
+    pub fn gives_up(&self, root: &Root) -> bool {
+        self.give_up.iter().any(|it| match (it, root) {
+            (Root::Name(all, None), Root::Name(name, _)) => all == name,
+            _ => it == root,
+        })
+    }
+
     /// Fails if nodes that are away may have all that shows a record.
     pub async fn ensure_no_outage(
         &self,
         client: &Client,
-        chosen: &[&Withdrawal],
         found: &NetworkCover,
         nothing: &str,
     ) -> Result<()> {
-        // The link of a file of one chunk names all that goes.
-        if self.without_absent_nodes || chosen.iter().all(|it| it.is_one_chunk()) {
+        if self.without_absent_nodes {
             return Ok(());
         }
         outage::ensure_none(client, found.witnesses, nothing).await
@@ -92,10 +98,12 @@ impl Search {
             "{nothing}, as a re-founding may have lost names or set them back: check that `ls` \
              and `log` show them all, give --spare for any link that is missing, and add --after-refounding"
         );
-        let Some(cause) = found.cover.unread.as_ref().or(found.doubt.as_ref()) else {
+        let refusal = found.refusal.as_ref();
+        let Some(cause) = refusal.or(found.cover.unread.as_ref()).or(found.doubt.as_ref()) else {
             return Ok(found);
         };
-        let roots = BTreeSet::from_iter(found.cover.unread_in.iter().map(Root::to_string));
+        let roots = found.cover.unread_in.iter().filter(|_| refusal.is_none());
+        let roots = BTreeSet::from_iter(roots.map(Root::to_string));
         let advice = match give_up_flags(roots) {
             flags if flags.is_empty() => flags,
             flags => format!(

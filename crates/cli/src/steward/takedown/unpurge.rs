@@ -4,24 +4,28 @@
 //!
 //! 1. The steward's notice withdraws the chunks, and every section adopts that.
 //! 2. Only then does the root take them off its list.
-//! 3. They are saved again.
+//! 3. They are saved again, and their records are read back.
 //!
 //! Whoever hears of the second notice hears of the first, and a node that lacks its list refuses readers. A command
 //! that ends anywhere in between leaves the chunks refused, and the same command finishes it.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use sectionstore_client::{Client, Publisher};
-use sectionstore_protocol::notice::{List, Takedown};
+use sectionstore_protocol::notice::{List, RootNotice, Takedown};
 use sectionstore_protocol::{Address, Notices};
+use sectionstore_steward::copies;
 use serde_json::json;
 use tokio::time::sleep;
 
 use super::copy::{CopyFolder, lacking};
 use super::purge::{Purge, ensure_newest, purged_so_far};
+use super::records;
+use super::undelivered::Unvoided;
 use super::withdrawals::Withdrawals;
 use crate::console::{self, Console, count, note, program, quoted};
 use crate::steward::adopt;
@@ -47,7 +51,16 @@ pub async fn run(
 ) -> Result<()> {
     let dir = &args.common.folder.dir;
     let root = args.root.open(dir, &steward.network)?;
-    let (copy, purges) = args.copy.open((dir, &steward.network), &withdrawals, &args.numbers)?;
+    let unvoided = Unvoided::of(client, dir).await?;
+    let these = withdrawals.all.iter().filter(|it| args.numbers.contains(&it.number));
+    if let Some(Unvoided { chunks, purges, .. }) = &unvoided
+        && these.clone().any(|it| !it.withdrawn.is_disjoint(chunks))
+        && these.clone().all(|it| it.purged.is_empty() && !it.is_returning)
+    {
+        return void(args, client, (steward, root), *purges, console).await;
+    }
+    let (copy, purges) =
+        args.copy.open((&withdrawals.copies, &steward.network), &args.numbers, false)?;
     let takedowns = client.fresh_takedowns().await?;
     ensure_newest(&steward, &withdrawals, &client.notices_of_network().await?, NOTHING)?;
     let purged = purged_so_far(&steward.notices, &withdrawals)?;
@@ -56,7 +69,10 @@ pub async fn run(
     let all = purges.iter().flat_map(|it| &it.chunks).copied();
     let (mut wanted, served): (BTreeSet<_>, _) =
         all.partition(|it| purged.contains(it) || takedowns.of(it).is_some());
-    wanted.extend(client.sift(served, Duration::MAX).await.unread);
+    let lost = client.sift(served, Duration::MAX).await.missing();
+    wanted.extend(
+        lost.with_context(|| format!("{NOTHING}, as it is not known what the nodes have"))?,
+    );
     let back = copy.sound(wanted.iter().copied()).await;
     let warnings = lacking(&purges, &withdrawals, &takedowns);
     let (mut text, mut shown, mut returning) = (Vec::new(), Vec::new(), Vec::new());
@@ -64,6 +80,7 @@ pub async fn run(
         let chunks = &purge.chunks & &back;
         let mut number = purge.withdrawal.number;
         if !chunks.is_empty() {
+            withdrawals.first_savers.take(&purge.savers, &chunks);
             let at = withdrawals.bring_back(&purge.withdrawal);
             let it = &mut withdrawals.all[at];
             it.purged.extend(&chunks & &purged);
@@ -108,13 +125,69 @@ pub async fn run(
         count(wanted.len() - back.len(), "chunk"),
         quoted(&copy.dir)
     );
+    let lacks = read_back(client, dir, &copy, &purges).await.context(
+        "the chunks are put back, but their records cannot be read back: run this again, and keep the copy",
+    )?;
+    if lacks > 0 && warnings.is_empty() {
+        note(format_args!(
+            "Careful: these records lack {} that this purge had left, and that are purged or lost since. \
+             `rescue` writes out any that the copy has.",
+            count(lacks, "chunk")
+        ));
+    }
     let (program, numbers) = (program(), args.typed_numbers());
-    let what = if warnings.is_empty() { "it" } else { "only a part of it" };
+    let what = if lacks == 0 && warnings.is_empty() { "it" } else { "only a part of it" };
     note(format_args!(
         "The nodes have {what} again.\nTo give it to readers: {program} steward withdraw --undo NUMBER\n\
          To delete the copy: {program} steward purge --forget {numbers}"
     ));
     Ok(())
+}
+
+/// For a purge that was dropped with this count of `purges`: the root signs the network's list again, above that.
+async fn void(
+    args: &Purge,
+    client: &Client,
+    (mut steward, mut root): (Steward, Root),
+    purges: u32,
+    console: Console,
+) -> Result<()> {
+    let text = "This voids a purge that was signed, and that the nodes which answer lack. Its chunks stay withdrawn.";
+    console.report(&json!({ "undone": [], "warnings": [text] }), text)?;
+    console::confirm(args.common.yes || args.root.are_apart(), "nodes will keep this").await?;
+    root.trust(&steward.notices);
+    let above = |it: &mut RootNotice| it.purges = it.purges.max(purges.saturating_add(1));
+    root.sign(root.draft(&steward.notices, above)?, &mut steward.notices)?;
+    let signed = steward.notices.root_alone().brief();
+    let delivered = store_and_deliver(client, steward, Notices::root_alone, || Ok(())).await?;
+    root.note(&signed, true);
+    delivered.finish(client, Some(&root), args.common.patience).await?;
+    await_all_sections(args, client, &signed).await
+}
+
+/// Sees that the nodes have what these `purges` had left of their records, and saves from the `copy` what they have lost.
+/// Gives how many chunks are lacking then. What another purge has taken stays so.
+async fn read_back(
+    client: &Client,
+    dir: &Path,
+    copy: &CopyFolder,
+    purges: &[copies::Purge],
+) -> Result<usize> {
+    let (takedowns, mut left) = (client.fresh_takedowns().await?, BTreeSet::new());
+    for copies::Purge { withdrawal, places, .. } in purges {
+        let records = records::of(client, withdrawal, places).await?;
+        let links = Vec::from_iter(records.into_iter().map(|it| it.1));
+        left.extend(client.all_under(&links).await?.0);
+    }
+    left.retain(|chunk| purges.iter().all(|it| !it.chunks.contains(chunk)));
+    let purged = left.extract_if(.., |chunk| takedowns.is_purged(chunk)).count();
+    let lost = client.sift(left, Duration::MAX).await.missing()?;
+    let copied = copy.sound(lost.iter().copied()).await;
+    if !copied.is_empty() {
+        let grant = adopt::recorded_grant(&Steward::open(dir)?)?;
+        save(&client.record_publisher(grant)?, copy, &copied).await?;
+    }
+    Ok(purged + lost.len() - copied.len())
 }
 
 /// The first step: all sections adopt a list of these `withdrawn` chunks.

@@ -23,7 +23,7 @@ use super::refusal::ensure_refused;
 use super::related::Related;
 use super::sheets::Sheets;
 use super::withdrawals::{LOST, Withdrawal, Withdrawals};
-use super::{candidates, spares, times};
+use super::{candidates, spares, times, undelivered};
 use crate::console::{self, Console, count, note, program};
 use crate::other_forms::OnlyFile;
 use crate::steward::announce::{Delivered, store_and_deliver};
@@ -112,37 +112,31 @@ impl Withdraw {
         let undone = self.action.undo.map(|number| withdrawals.index(number)).transpose()?;
         let (undone, staying) =
             undone.map(|it| withdrawals.remove_with_forms(it)).unwrap_or_default();
-        let new = self.asked_for(client).await?;
+        let new = self.asked_for(client, &withdrawals).await?;
         let mut new = Vec::from_iter(new.into_iter().map(|new| withdrawals.add(new)));
         let (named, room) = (new.len(), room_for_forms(client, &withdrawals, &new));
         let sheets =
             Sheets::bring((&client.reader(), self.forms), &mut withdrawals, &mut new, room).await;
         of_others.extend(staying.into_iter().chain(sheets.warnings()));
         withdrawals.ask_for(&new);
-        // A link that was spared long ago, and is lost since, must not stand in the way.
-        let given_up = withdrawals.spare.iter().cloned().map(Root::Link).collect();
+        let mut sparing = withdrawals.sparing(self.seeking(&steward, &withdrawals));
         withdrawals.keep_sparing(&self.spare);
-        let sparing = Sparing {
-            links: withdrawals.spare.clone(),
-            nameless: self.seeking(&steward, &withdrawals),
-            given_up,
-            lost: withdrawals.lost(),
-            ..Sparing::default()
+        sparing.links.clone_from(&withdrawals.spare);
+        let mut found = match undone.is_empty() {
+            true => self.cover(client, &withdrawals.lines(&new), &sparing).await?,
+            false => self.cover_after(client, (&withdrawals, &undone), &sparing).await?,
         };
-        let mut found = self.cover(client, &withdrawals.lines(&new), &sparing).await?;
         let covered = new.iter().flat_map(|at| &found.cover.lines[*at].covered);
         found.needed.extend(client.sift(covered.copied().collect(), SIFTING).await.needed);
         for line in &mut found.cover.lines {
             line.covered.retain(|chunk| !found.needed.contains(chunk));
         }
-        // What is only proposed so far stays if the cover has it.
         for at in &new {
-            let is_lost = withdrawals.all[*at].is_lost();
-            withdrawals.all[*at].withdrawn.retain(|chunk| is_lost || recorded.contains(chunk));
+            withdrawals.all[*at].note_walk(&found.cover.lines[*at], &recorded, &takedowns);
         }
         withdrawals.take(&found);
         of_others.extend(hidden_pieces(&found, &new));
-        let NetworkCover { cover, doubt, .. } = found;
+        let NetworkCover { cover, doubt, refusal, .. } = found;
         for undone in &undone {
             let under =
                 BTreeSet::from_iter(client.chunks_under(&lines_of(client, undone).await?).await?);
@@ -157,6 +151,11 @@ impl Withdraw {
         let mut after = withdrawals.withdrawn();
         after.retain(|chunk| !takedowns.is_purged(chunk));
         after.extend(withdrawals.returning());
+        if !undone.is_empty() {
+            let (freed, nothing) = (&recorded - &after, "nothing is undone");
+            undelivered::ensure_voided(client, &steward, &freed, (nothing, undone[0].number))
+                .await?;
+        }
 
         of_others.extend(self.spared_but_hidden(client, &withdrawals, &takedowns).await?);
 
@@ -171,7 +170,8 @@ impl Withdraw {
         text.push(format!("In all, {} will be withdrawn.", count(after.len(), "chunk")));
         let shown = new.iter().map(|at| withdrawals.all[*at].describe(cover.lines[*at].spared));
         let warnings = new.iter().flat_map(|at| warnings(&withdrawals.all[*at], &cover.lines[*at]));
-        let warnings = Vec::from_iter(warnings.chain(doubts(&cover, doubt)).chain(of_others));
+        let warnings =
+            Vec::from_iter(warnings.chain(doubts(&cover, refusal.or(doubt))).chain(of_others));
         text.extend(warnings.iter().map(|warning| format!("Careful: {warning}")));
         let related = Related::find(client, (&self.action.what, &sheets), &takedowns, &after).await;
         text.extend(related.text(&self.common.folder.dir));
@@ -208,12 +208,8 @@ impl Withdraw {
     fn seeking(&self, steward: &Steward, withdrawals: &Withdrawals) -> Option<Seeking> {
         // What is signed again stays as it is, and a chunk that no node gives is of no use to any record.
         let seeks = !self.action.again && self.action.chunks.is_empty();
-        seeks.then(|| Seeking {
-            adopters: adopt::possible_adopters(steward),
-            disowned: withdrawals.all.iter().filter_map(|it| it.written_by).collect(),
-            patience: self.force.then_some(SIFTING),
-            ..Seeking::default()
-        })
+        let patience = self.force.then_some(SIFTING);
+        seeks.then(|| Seeking { patience, ..seeking(steward, withdrawals) })
     }
 
     /// Only `--again` signs what has been undone in the network, whose notices are `theirs`. Gives the warning.
@@ -309,7 +305,33 @@ impl Withdraw {
         Ok(found)
     }
 
-    async fn asked_for(&self, client: &Client) -> Result<Vec<Withdrawal>> {
+    /// What the withdrawals cover once the `undone` have ended. They gain only what those have had.
+    async fn cover_after(
+        &self,
+        client: &Client,
+        (withdrawals, undone): (&Withdrawals, &[Withdrawal]),
+        sparing: &Sparing,
+    ) -> Result<NetworkCover> {
+        let mut found = self.cover(client, &withdrawals.lines_after(undone), sparing).await?;
+        if let Some(cause) =
+            found.refusal.as_ref().filter(|_| withdrawals.all.iter().any(Withdrawal::is_open))
+        {
+            bail!(
+                "nothing is undone, as it is not known what the other withdrawals cover of it: {cause}"
+            );
+        }
+        for (it, outcome) in withdrawals.all.iter().zip(&mut found.cover.lines) {
+            let had = undone.iter().chain([it]);
+            outcome.covered.retain(|chunk| had.clone().any(|it| it.withdrawn.contains(chunk)));
+        }
+        Ok(found)
+    }
+
+    async fn asked_for(
+        &self,
+        client: &Client,
+        withdrawals: &Withdrawals,
+    ) -> Result<Vec<Withdrawal>> {
         let (mut all, blank) = (Vec::new(), Withdrawal::default());
         for what in &self.action.what {
             let found = client.resolve(&Reference::new(what.root.clone(), "")).await?;
@@ -344,7 +366,9 @@ impl Withdraw {
                 BTreeSet::from_iter(cover.lines[0].covered.iter().chain(records).copied());
             ensure!(!covered.is_empty(), "collections have all of these: give their paths");
             // An address does not show what it stands for, and a liar may have put it in the audit.
-            let withdrawn = client.sift(covered, Duration::MAX).await.unread;
+            let withdrawn = client.sift(covered, Duration::MAX).await.missing();
+            let withdrawn =
+                withdrawn.context("nothing is signed, as it is not known which are lost")?;
             ensure!(
                 !withdrawn.is_empty(),
                 "none of these is lost, or collections have those that are"
@@ -380,7 +404,10 @@ impl Withdraw {
         for grant in grants {
             let publisher = PublicKey(grant.item());
             warn_of_what_stays(client, &grant).await?;
-            let stamped = client.stamped_by(publisher, lines[0].covered.clone()).await?;
+            let (saved_again, rest): (Vec<_>, _) = (lines[0].covered.iter().copied())
+                .partition(|chunk| withdrawals.first_savers.was_only_by(chunk, publisher));
+            let mut stamped = client.stamped_by(publisher, rest).await?;
+            stamped.chunks.extend(saved_again);
             if stamped.undecided > 0 {
                 note(format_args!(
                     "Careful: this leaves out {} that the grant may have written, as too few holders answer \
@@ -390,9 +417,10 @@ impl Withdraw {
             }
             let register = Name::register(&publisher);
             let section = client.locate(register.address(client.network())).await?;
-            let head = section.names.get(&register).filter(|_| grant.revoked.is_some());
+            let head = section.names.get(&register);
             all.push(Withdrawal {
-                register: head.map(|head| head.record),
+                register: head.filter(|_| grant.revoked.is_some()).map(|head| head.record),
+                listed_until: head.map_or(0, |head| head.number),
                 what: format!("what grant {publisher} has written and no collection uses"),
                 withdrawn: stamped.chunks,
                 written_by: Some(publisher),
@@ -400,6 +428,15 @@ impl Withdraw {
             });
         }
         Ok(all)
+    }
+}
+
+/// How a withdrawal seeks the records without a name.
+pub fn seeking(steward: &Steward, withdrawals: &Withdrawals) -> Seeking {
+    Seeking {
+        adopters: adopt::possible_adopters(steward),
+        disowned: withdrawals.all.iter().filter_map(Withdrawal::disowned).collect(),
+        ..Seeking::default()
     }
 }
 
@@ -413,7 +450,7 @@ async fn lines_of(client: &Client, withdrawal: &Withdrawal) -> Result<Vec<Takedo
     if let Some(head) = section.names.get(&register) {
         let mut pages = client.reader().pages(&register, head, None);
         while let Some(page) = pages.next().await {
-            let links = page.links.unwrap_or_default().into_iter();
+            let links = candidates::listed(page.links)?.into_iter();
             lines.extend(links.map(|link| TakedownLine::new(link, String::new())));
         }
     }

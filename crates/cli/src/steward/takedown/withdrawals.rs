@@ -6,13 +6,17 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{ErrorKind, Read};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use sectionstore_client::adopt::Seeking;
 use sectionstore_client::cover::{Cover, TakedownLine};
-use sectionstore_client::{Link, NetworkCover};
+use sectionstore_client::{Link, NetworkCover, Root, Sparing};
 use sectionstore_protocol::notice::List;
 use sectionstore_protocol::{Address, Notices};
+use sectionstore_steward::catalog::Catalog;
+use sectionstore_steward::copies::Index;
+use sectionstore_steward::savers::FirstSavers;
 use sectionstore_steward::seals::Change;
 use sectionstore_steward::withdrawal::is_served;
 pub use sectionstore_steward::withdrawal::{LOST, UNRECORDED, Withdrawal};
@@ -48,6 +52,11 @@ pub struct Withdrawals {
     /// Those that another copy of the folder has undone, or a thief, and the undone parts of others. Only `withdraw --again` signs them.
     #[serde(default)]
     pub set_aside: Vec<Withdrawal>,
+    #[serde(default)]
+    pub copies: Catalog,
+    /// Of the chunks that undone purges have saved again.
+    #[serde(default)]
+    pub first_savers: FirstSavers,
 }
 
 impl Withdrawals {
@@ -59,6 +68,7 @@ impl Withdrawals {
             read => serde_json::from_str(&read.with_context(cannot)?).with_context(cannot)?,
         };
         loaded.take_over_old_spares();
+        loaded.all.iter_mut().for_each(|it| loaded.copies.take_over(it));
         // Releases up to 0.4.0 have not noted this.
         for old in loaded.all.iter_mut().filter(|it| it.asked_after == 0) {
             old.asked_after = loaded.numbered;
@@ -78,6 +88,19 @@ impl Withdrawals {
             it.follows_old_spare |= !own.is_empty()
                 && own.iter().all(|(_, number, time)| *number < it.number && *time <= it.signed_at);
         }
+    }
+
+    /// See [`Catalog::learn`].
+    pub fn learn(&mut self, at_hand: &[(PathBuf, Index)]) {
+        let known = Vec::from_iter(self.all.iter().chain(&self.set_aside));
+        self.copies.learn(at_hand, &known, &mut self.numbered);
+    }
+
+    /// What spares from a withdrawal. A link that was spared long ago, and is lost since, must not stand in the way.
+    pub fn sparing(&self, nameless: Option<Seeking>) -> Sparing {
+        let given_up = self.spare.iter().cloned().map(Root::Link).collect();
+        let (links, lost) = (self.spare.clone(), self.lost());
+        Sparing { links, nameless, given_up, lost, ..Sparing::default() }
     }
 
     /// Whether the network, whose notices are `theirs`, knows of a change that this record lacks.
@@ -151,6 +174,7 @@ impl Withdrawals {
         self.all[index].withdrawn.extend(new.withdrawn);
         self.all[index].written_by = new.written_by;
         self.all[index].register = new.register;
+        self.all[index].listed_until = new.listed_until;
         self.all[index].is_of_newest |= new.is_of_newest;
         self.all[index].is_of_one_version &= new.is_of_one_version;
         // What a person has named ends only by its own number.
@@ -173,9 +197,9 @@ impl Withdrawals {
         let is_taken = self.all.iter().chain(&self.set_aside).any(|it| it.number == old.number);
         let number = if is_taken { self.numbered + 1 } else { old.number };
         self.numbered = self.numbered.max(number);
-        let (withdrawn, purged, index) = (BTreeSet::new(), BTreeSet::new(), self.all.len());
+        let ([withdrawn, purged, relies_on], index) = (Default::default(), self.all.len());
         let old = Withdrawal { register: None, form_of: BTreeSet::new(), ..old.clone() };
-        self.all.push(Withdrawal { number, withdrawn, purged, ..old });
+        self.all.push(Withdrawal { number, withdrawn, purged, copy: None, relies_on, ..old });
         index
     }
 
@@ -194,6 +218,18 @@ impl Withdrawals {
     /// Only the `new` ones can grow, as the steward is shown no others.
     pub fn lines(&self, new: &[usize]) -> Vec<TakedownLine> {
         self.all.iter().enumerate().map(|(at, it)| it.line(!new.contains(&at))).collect()
+    }
+
+    /// The same for a command that ends the `undone`. One that [may have more](Withdrawal::may_have_more) is walked
+    /// again, as a purge may have hidden the way to their chunks from it. The caller lets it take no others.
+    pub fn lines_after(&self, undone: &[Withdrawal]) -> Vec<TakedownLine> {
+        let line = |it: &Withdrawal| {
+            let mut line = it.line(!it.is_open());
+            let within = undone.iter().filter(|other| it.is_open() && it.contains(other));
+            line.known.extend(within.flat_map(|other| other.withdrawn.difference(&it.withdrawn)));
+            line
+        };
+        self.all.iter().map(line).collect()
     }
 
     pub fn keep_sparing(&mut self, links: &[Link]) {

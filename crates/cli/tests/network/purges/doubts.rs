@@ -101,18 +101,56 @@ fn no_other_command_delivers_a_purge() -> Result<()> {
     archive.steward(&format!("withdraw {link}"))?;
     let id = sectionstore_protocol::Network::new(network.dev()?.ticket.parse::<Ticket>()?.genesis)?;
     let root: SecretKey = codec::from_word("rootkey", &shell.script("cat steward/root-key")?)?;
-    for line in ["relays --none", "withdraw --undo 1 --yes"] {
+    let mut dropped = Notices::default();
+    for line in ["relays --none", "withdraw --again --yes"] {
         let mut notices: Notices =
             codec::from_word("notice", &shell.script("cat steward/notice")?)?;
         let (list, pieces) = List::new([chunk.parse::<Address>()?.0]);
         notices.amend_root(&id, &root, |notice| notice.purged = list)?;
         notices.add_pieces(&pieces);
         shell.write("steward/notice", codec::to_word("notice", &notices));
+        dropped = notices.root_alone();
         shell.refuses("steward announce steward/notice", "never delivered");
         shell.run(&format!("steward {line}"))?;
         let theirs = shell.run("status --fresh-ticket")?.parse::<Ticket>()?.notices;
         assert_eq!(theirs.root().purged, List::default(), "{line}");
     }
+
+    // A node that is off may have it all the same.
+    shell.refuses("steward withdraw --undo 1 --yes", "void it with `steward purge --undo 1`");
+    archive.steward("purge --undo 1")?;
+    archive.steward("withdraw --undo 1")?;
+    let mut theirs = shell.run("status --fresh-ticket")?.parse::<Ticket>()?.notices;
+    theirs.merge(&id, &dropped);
+    assert_eq!(theirs.root().purged, List::default());
+    archive.has(&link, "deed")
+}
+
+/// The purge has saved its copy and stored its notice. A node that is off now may have heard of that.
+#[test]
+fn the_copy_of_a_dropped_purge_stays_until_an_offline_root_has_voided_that() -> Result<()> {
+    let archive = Archive::new(&[])?;
+    let shell = &archive.shell;
+    archive.scan("deed", 3000)?;
+    let link = shell.run("put deed")?;
+    archive.steward(&format!("withdraw {link}"))?;
+    archive.steward("purge 1 --gather file")?;
+    let id = sectionstore_protocol::Network::new(
+        archive.network.dev()?.ticket.parse::<Ticket>()?.genesis,
+    )?;
+    let root: SecretKey = codec::from_word("rootkey", &shell.script("cat steward/root-key")?)?;
+    let mut notices: Notices = codec::from_word("notice", &shell.script("cat steward/notice")?)?;
+    let (list, pieces) = List::new([archive.address("deed")?.parse::<Address>()?.0]);
+    notices.amend_root(&id, &root, |notice| notice.purged = list)?;
+    notices.add_pieces(&pieces);
+    shell.write("steward/notice", codec::to_word("notice", &notices));
+
+    assert!(archive.says("purge --forget 1", 1)?.contains("may have reached a node that is off"));
+    for line in ["purge --undo 1 --gather file", "sign file", "purge --undo 1 --deliver file"] {
+        archive.steward(line)?;
+    }
+    archive.steward("purge --forget 1")?;
+    archive.steward("withdraw --undo 1")?;
     archive.has(&link, "deed")
 }
 

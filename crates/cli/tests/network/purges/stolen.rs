@@ -140,3 +140,17 @@ fn a_withdrawal_of_an_earlier_release_names_only_its_own_version() -> Result<()>
     assert_eq!(archive.are_purged(1, ["box/deed"]), [true]);
     Ok(())
 }
+
+#[test]
+fn what_a_grant_lists_after_its_work_was_withdrawn_spares_from_later_withdrawals() -> Result<()> {
+    let archive = Archive::new(&["ada"])?;
+    ["mistake", "box/letter", "box/secret"].iter().try_for_each(|it| archive.scan(it, 3000))?;
+    let put =
+        |file| archive.shell.run(&format!("put {file} --grant ada.grant --listing-patience 360"));
+    put("mistake")?;
+    archive.steward("withdraw --written-by ada.grant")?;
+    let letter = put("box/letter")?;
+    archive.steward(&format!("withdraw {}", archive.shell.run("put box")?))?;
+    assert!(!archive.chunks(2, "withdrawn")?.contains(&archive.address("box/letter")?));
+    archive.has(&letter, "box/letter")
+}

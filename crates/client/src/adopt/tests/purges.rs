@@ -41,8 +41,19 @@ async fn the_records_among_some_chunks_are_those_that_no_other_names() {
     let (small, large, inner) =
         (store.file(10).await, store.file(9000).await, store.file(9001).await);
     let folder = store.folder(&[("in", &store.folder(&[("inner", &inner)]))]);
-    let found = store.memory.reader().records_among(&store.stored()).await;
+    let found = store.memory.reader().records_among(&store.stored()).await.unwrap();
     assert_eq!(set(&found), set(&[small, large, folder]));
+}
+
+#[tokio::test]
+async fn a_bookmarked_record_is_shown_once_by_its_link_and_not_by_its_pieces() {
+    let mut store = Store::new();
+    let records = [store.file(10).await, store.file(2500).await, store.file(9000).await];
+    for link in records.iter().chain(&records) {
+        store.memory.publisher().bookmark(link).await.unwrap();
+    }
+    let found = store.memory.reader().records_among(&store.stored()).await.unwrap();
+    assert_eq!((found.len(), set(&found)), (3, set(&records)));
 }
 
 #[tokio::test]
