@@ -128,6 +128,11 @@ impl CollectionVersion {
         self.attributes.as_ref()
     }
 
+    /// Whether it has the next number after `other`, and names that as the one before it.
+    pub fn follows(&self, other: &Self) -> bool {
+        self.record.follows(Some(&other.head()))
+    }
+
     /// Whether `edit`, as the next version, would have other files or attributes.
     pub fn is_changed_by(&self, edit: &Edit) -> bool {
         unpack_links(&field(edit, Some(self))) != unpack_links(&self.record.link)

@@ -17,6 +17,7 @@ mod plain;
 mod popularity;
 mod ready;
 mod replaced;
+mod replaced_paths;
 mod zip;
 
 use std::ops::Range;

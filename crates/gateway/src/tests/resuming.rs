@@ -2,20 +2,25 @@
 
 use super::*;
 
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
 impl Site {
+    fn newest(&self) -> Option<sectionstore_client::CollectionVersion> {
+        self.decided.lock().unwrap().1.values().next().cloned()
+    }
+
     /// Makes `files` the next version of `rolls`, as of so many hours ago.
     async fn correct(&self, hours_ago: u64, files: &[(&str, &str)]) {
         let link = self.folder(files).await;
         let edit = sectionstore_client::Edit::new(&self.memory.reader(), Some(&link));
-        let last = self.decided.lock().unwrap().1.values().next().cloned();
+        let last = self.newest();
         let time = std::time::UNIX_EPOCH.elapsed().unwrap() - Duration::from_secs(3600 * hours_ago);
         self.decide(self.memory.publish_at("rolls", last.as_ref(), &edit, time));
     }
 
     /// Has the newest version confirmed again.
     fn confirm(&self) {
-        let last = self.decided.lock().unwrap().1.values().next().cloned();
-        self.decide(last.unwrap());
+        self.decide(self.newest().unwrap());
     }
 
     async fn part(&self, path: &str, range: &str) -> Response {
@@ -172,13 +177,93 @@ async fn an_earlier_version_that_no_node_gives_stops_only_later_parts() {
     assert_eq!(site.part("a", "2-").await.status(), 206);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_slow_clocks_version_lets_no_download_join_two_files() {
+    // The gateway has followed each version, or starts after the last.
+    for has_followed in [true, false] {
+        let site = Site::new(0, 64).await;
+        site.correct(50, &[("a", "1884"), ("b", "1884"), ("same", "1884")]).await;
+        for (hours_ago, b, note) in [(0, "1884", "1"), (30, "1884", "2"), (30, "1905", "3")] {
+            if has_followed {
+                assert_eq!(site.part("same", "2-").await.status(), 206);
+            }
+            site.correct(hours_ago, &[("a", "1905"), ("b", b), ("same", "1884"), (note, "")]).await;
+        }
+        for (name, status) in [("a", 412), ("b", 412), ("same", 206)] {
+            assert_eq!(site.part(name, "2-").await.status(), status, "{name}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fast_clocks_version_stops_parts_for_a_day_and_no_longer() {
+    let site = Site::new(0, 64).await;
+    site.correct(0, &[("a", "1884")]).await;
+    let (link, last) = (site.folder(&[("a", "1905")]).await, site.newest());
+    let edit = sectionstore_client::Edit::new(&site.memory.reader(), Some(&link));
+    let ahead = std::time::UNIX_EPOCH.elapsed().unwrap() + 30 * DAY;
+    site.decide(site.memory.publish_at("rolls", last.as_ref(), &edit, ahead));
+    for status in [412, 412, 206] {
+        assert_eq!(site.part("a", "2-").await.status(), status);
+        tokio::time::advance(DAY).await;
+        site.confirm();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_looks_into_few_versions_however_many_have_followed_a_large_ingest() {
+    let site = Site::new(0, 64).await;
+    site.correct(0, &[("maps/index", "1884"), ("trial/index", "1884")]).await;
+    let [page, other] =
+        [b"1", b"2"].map(async |it| site.memory.publisher().put_stream(&it[..]).await);
+    let (page, other) = (page.await.unwrap(), other.await.unwrap());
+    let set = async |paths: Vec<String>, link: &Link| {
+        let last = site.newest();
+        let mut edit = sectionstore_client::Edit::new(
+            &site.memory.reader(),
+            last.as_ref().map(|it| it.link()),
+        );
+        edit.set_all(paths.into_iter().map(|path| (path, link.clone()))).await.unwrap();
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap();
+        site.decide(site.memory.publish_at("rolls", last.as_ref(), &edit, now));
+    };
+    // New names that may have other spellings, and more replaced files than the table takes.
+    for (folder, link, batches) in [("maps", &page, 3), ("trial", &page, 4), ("trial", &other, 4)] {
+        for batch in 0..batches {
+            set(Vec::from_iter((0..8000).map(|it| format!("{folder}/K{batch}-{it}"))), link).await;
+        }
+    }
+    for number in 0..100 {
+        set(vec![format!("maps/Karte-{number}"), format!("trial/K3-{number}")], &page).await;
+    }
+    assert_eq!(site.part("trial/K3-7999", "0-").await.status(), 307);
+    site.confirm();
+    site.memory.state().reads = 0;
+    assert_eq!(text(site.part("maps/index", "2-").await).await, "84");
+    assert!(site.memory.state().reads < 20, "{}", site.memory.state().reads);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_spelling_that_takes_over_a_files_url_counts_as_its_replacement() {
+    let site = Site::new(0, 64).await;
+    site.correct(0, &[("e\u{301}", "1884")]).await;
+    let twin = async |name: &str, text: &[u8]| sectionstore_client::FolderEntry {
+        name: name.into(),
+        link: site.memory.publisher().put_stream(text).await.unwrap(),
+    };
+    let link =
+        site.memory.save_folder([twin("e\u{301}", b"1884").await, twin("\u{e9}", b"1905").await]);
+    site.decide(site.memory.save_version("rolls", site.newest().as_ref(), &link));
+    assert_eq!(site.part("%C3%A9", "2-").await.status(), 412);
+}
+
 /// As at any web server, nothing tells this from a seek.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "two versions are joined")]
 async fn a_download_that_is_resumed_over_a_day_after_a_correction_is_refused() {
     let site = Site::new(0, 64).await;
-    site.correct(26, &[("a", "1884")]).await;
+    site.correct(27, &[("a", "1884")]).await;
     let start = text(site.part("a", "0-1").await).await;
-    site.correct(25, &[("a", "1905")]).await;
+    site.correct(26, &[("a", "1905")]).await;
     assert_ne!(start + &text(site.part("a", "2-").await).await, "1805", "two versions are joined");
 }
