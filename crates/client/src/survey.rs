@@ -14,8 +14,8 @@ use sectionstore_protocol::Address;
 use sectionstore_protocol::network::HOLDERS;
 use sectionstore_protocol::wire::{Call, Response, custody};
 
-use crate::Client;
 use crate::sync::lock;
+use crate::{Client, Error};
 
 /// Beside a larger chunk, an offer costs little.
 const SMALL_BYTES: usize = 64 * 1024;
@@ -25,6 +25,8 @@ const MANY_WRITES: usize = 32;
 const GATHER: Duration = Duration::from_millis(20);
 /// A holder that takes longer is offered its chunks one by one.
 const TIMEOUT: Duration = Duration::from_millis(250);
+/// For a few bytes, perhaps over a new connection.
+const MEMBER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How many of each chunk's holders have said that they lack it.
 type Lacking = HashMap<Address, usize>;
@@ -73,6 +75,20 @@ impl Survey {
             Arc::new(ask(&client, chunks).await)
         };
         latest.insert(Batch { chunks, answer: answer.boxed().shared() }).answer.clone()
+    }
+}
+
+impl Client {
+    /// Whether every member of its section says that it lacks `chunk`. One that is silent may have it.
+    pub async fn is_on_no_member(&self, chunk: Address) -> Result<bool, Error> {
+        let section = self.locate(chunk).await?;
+        let request = custody::Request::Has { chunks: vec![chunk] }.into();
+        let call = Call { known: section.tip(), request };
+        let ask =
+            section.members.values().map(|it| self.call(it.key, call.clone(), MEMBER_TIMEOUT));
+        Ok(join_all(ask).await.into_iter().all(|reply| {
+            matches!(reply.map(|it| it.response), Ok(Response::Custody(custody::Response::Held(held))) if held == [false])
+        }))
     }
 }
 

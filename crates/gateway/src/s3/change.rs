@@ -1,7 +1,7 @@
 //! What one write does to a bucket's next version.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use s3s::dto::ETagCondition;
 use sectionstore_client::{Attributes, CollectionVersion, Edit, Error, Link, Reader};
@@ -9,7 +9,7 @@ use sectionstore_protocol::codec;
 use unicode_normalization::UnicodeNormalization;
 
 use super::dates::{Dates, next_second};
-use super::deletions;
+use super::deletions::{self, Search};
 use super::object::{Key, Place, Record, now};
 use super::refusal::{Answer, refuse};
 use super::spool::{Folder, blocking};
@@ -18,6 +18,14 @@ use crate::content::DECODED_PAGES;
 use crate::place::Location;
 use crate::problem::Problem;
 use crate::shared::Shared;
+
+/// The versions that a new key is looked for in, before the other writes go on without it.
+const DELETIONS_AT_A_TIME: usize = 32;
+const MOST_SEARCHES: usize = 1024;
+
+/// The searches among deleted objects that have been begun, by each write's path and start. They outlast a try at a
+/// version, and a request too, as a long upload may have met more deletions than one request has time for.
+pub(super) type Searches = Arc<Mutex<HashMap<(String, u64), Search>>>;
 
 pub(super) struct Change {
     pub key: Key,
@@ -47,6 +55,9 @@ pub(super) struct Draft {
     files: HashMap<String, (String, Link)>,
     attributes: Attributes,
     dates: Arc<Dates>,
+    searches: Searches,
+    /// By this gateway's clock.
+    pub now: u64,
     base: Option<CollectionVersion>,
     /// False if a deletion is left to [`Dates`]: a name must get no attributes by one, and the time of a clock that
     /// is ahead must stay with its own key.
@@ -67,10 +78,16 @@ impl Draft {
             files: HashMap::new(),
             attributes: Attributes::of(reader, base),
             dates,
+            searches: Searches::default(),
+            now: now(),
             base: base.cloned(),
             is_dated: true,
             changed: HashMap::new(),
         }
+    }
+
+    pub fn resuming(self, searches: &Searches) -> Self {
+        Self { searches: searches.clone(), ..self }
     }
 
     /// A version changes a key only once, or the earlier object would be in none. After a failure, the draft is
@@ -93,9 +110,39 @@ impl Draft {
         if let Some((earlier, time)) = self.changed.get(&change.key.path) {
             return Ok((*earlier == object).then_some(Ok(*time)));
         }
-        let time = change.apply(self, old).await?;
+        let deleted = match change.object.as_ref().filter(|_| old.is_none()) {
+            Some((_, record)) => self.latest_deleted(&change.key.path, record.time).await?,
+            None => Some(0),
+        };
+        let Some(deleted) = deleted else { return Ok(None) };
+        let time = change.apply(self, old, deleted).await?;
         self.changed.insert(change.key.path.clone(), (object, time));
         Ok(Some(Ok(time)))
+    }
+
+    /// A time that no object has passed which was deleted at `path` since a write `began`. None if that is not known yet.
+    async fn latest_deleted(&self, path: &str, began: u64) -> Result<Option<u64>, Error> {
+        let searches = || self.searches.lock().expect("nothing panics under this lock");
+        let key = (path.to_owned(), began);
+        let mut search = searches().remove(&key).unwrap_or_else(|| Search::new(began));
+        search.start_among(&self.dates.dropped);
+        let looked = async {
+            search.start_at(&Attributes::of(&self.reader, self.base.as_ref())).await?;
+            search.go_on((&self.reader, Some(&self.dates)), path, DELETIONS_AT_A_TIME).await
+        };
+        let latest = looked.await.map(|()| search.has_ended().then(|| search.latest()));
+        if search.has_begun() {
+            let mut all = searches();
+            if all.len() >= MOST_SEARCHES {
+                all.retain(|_, it| !it.has_ended());
+            }
+            // Those of writes that were given up never end.
+            if let Some(any) = all.keys().next().filter(|_| all.len() >= MOST_SEARCHES).cloned() {
+                all.remove(&any);
+            }
+            all.insert(key, search);
+        }
+        latest
     }
 
     /// Puts the files that wait into the edit. That must come before any change that could meet one of them.
@@ -132,7 +179,7 @@ impl Draft {
             if let Some(mut record) = Record::plain(&folder)
                 && self.attributes.get(path, &folder).await?.is_none()
             {
-                let time = self.dates.of(&self.edit.reader(), path, &folder, None).await;
+                let time = self.dates.of(&self.edit.reader(), path, &folder, None).await?;
                 record.time = time.unwrap_or(record.time);
                 self.attributes.set(path, &folder, Some(&codec::encode(&record)));
             }
@@ -220,25 +267,21 @@ impl Change {
         Ok(Some(old))
     }
 
-    /// Makes the change in place of what is `old`, and gives the object's time.
-    async fn apply(&self, draft: &mut Draft, old: Option<Link>) -> Answer<u64> {
+    /// Makes the change in place of what is `old`, or was `deleted` with this time, and gives the object's time.
+    async fn apply(&self, draft: &mut Draft, old: Option<Link>, deleted: u64) -> Answer<u64> {
         let Key { path, is_folder } = &self.key;
         if old.is_none() {
             draft.prepare_folders_of(path).await?;
         }
-        let (Draft { edit, reader, files, attributes, dates, base, is_dated, .. }, mut row) =
+        let (Draft { edit, reader, files, attributes, dates, base, is_dated, now, .. }, mut row) =
             (draft, None);
         if let Some(old) = &old {
             row = Record::read(attributes, path, old).await?.map(|record| record.time);
             attributes.set(path, old, None);
         }
-        let mut seen = dates.seen(reader, path, old.as_ref(), row).await;
+        let began = self.object.as_ref().map_or(0, |(_, record)| record.time);
+        let seen = dates.seen(reader, (path, old.as_ref(), row), began).await?.0.max(deleted);
         if let Some((file, record)) = &self.object {
-            if old.is_none() {
-                let before = (&Attributes::of(reader, base.as_ref()), &**dates);
-                let deleted = deletions::latest_at(reader, before, path, record.time).await?;
-                seen = seen.max(deleted);
-            }
             let link = match &old {
                 Some(folder) if *is_folder => folder.clone(),
                 _ if *is_folder => Link::Folder(edit.empty_folder()),
@@ -254,7 +297,7 @@ impl Change {
             }
             return Ok(time);
         }
-        match base.as_ref().filter(|_| attributes.exist() && seen <= next_second(now())) {
+        match base.as_ref().filter(|_| attributes.exist() && seen <= next_second(*now)) {
             Some(base) => deletions::note(attributes, base.address(), seen).await?,
             None => *is_dated = false,
         }

@@ -26,8 +26,8 @@ use tracing::{debug, warn};
 
 use super::answer::SILENT_FOR;
 use super::backlog::Backlog;
-use super::change::{Change, Draft, Outcome};
-use super::dates::Calendar;
+use super::calendar::Calendar;
+use super::change::{Change, Draft, Outcome, Searches};
 use super::object;
 use super::own_pages::OwnPages;
 use super::refusal::{Answer, refuse};
@@ -96,6 +96,7 @@ struct Committer {
     /// What its tries since its last version have saved, and what was taken down then.
     saved: Option<(Takedowns, SavedPages)>,
     turns: Turns,
+    searches: Searches,
     /// For jobs that have to queue again.
     queue: mpsc::WeakSender<Job>,
     /// The last version that it has had decided.
@@ -136,6 +137,7 @@ impl Writer {
             own_pages,
             saved: None,
             turns: Turns::default(),
+            searches: Searches::default(),
             queue: queue.downgrade(),
             last: None,
             may_guess: false,
@@ -350,7 +352,8 @@ impl Committer {
         let admitted = stream::iter(Vec::from_iter(admitted)).buffered(ADMITTED_AT_ONCE);
         let admitted: Vec<_> = admitted.collect().await;
 
-        let mut draft = Draft::after(reader, base, self.calendar.at(reader, base).await);
+        let dates = self.calendar.at(&self.reader, base).await?;
+        let mut draft = Draft::after(reader, base, dates).resuming(&self.searches);
         let mut answers = Vec::new();
         for (job, admitted) in tried.iter().zip(admitted) {
             answers.push(match admitted {

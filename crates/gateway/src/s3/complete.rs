@@ -127,7 +127,8 @@ impl Store {
         let etag = etag(&Vec::from_iter(summaries().map(|part| part.md5)));
         let md5 = Some(self.whole_md5(&folder, &parts).await?);
         let record = Record {
-            time: upload.time,
+            // The clock may have been put right since.
+            time: upload.time.min(super::object::now()),
             upload: Some(upload_id),
             md5,
             ..Record::new(etag, upload.headers, checksum)

@@ -4,19 +4,21 @@ use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use sectionstore_client::{Difference, Link};
+use sectionstore_client::{Difference, Error, Link};
 use sectionstore_os::FileExt;
 use sectionstore_protocol::{Hash, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tracing::warn;
 
-use super::dates::next_second;
+use super::dates::{next_second, way_to};
 
 /// So many take about 60 MB of memory. In a file they take 30 MB, and 3 MB of memory.
 pub(super) const MOST_MARKS: usize = if cfg!(test) { 500 } else { 250_000 };
 const MOST_FILES: usize = 64;
+/// Of the folders that one path has lost, a new path in it may have to look into each.
+const MOST_FOLDERS: usize = 4;
 const DIFFERENCES_AT_ONCE: usize = MOST_MARKS / 10;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -27,7 +29,21 @@ pub(super) struct Mark {
     pub latest: u64,
     /// The latest time of anything that has been removed here.
     pub gone: u64,
+    /// The last folders that have gone from here, each with the latest time in it. One with no link may have had any path.
+    pub folders: Box<[(u64, Option<Link>)]>,
     pub skips: Skips,
+}
+
+impl Mark {
+    pub fn add_folder(&mut self, time: u64, folder: Option<Link>) {
+        let mut all = Vec::from(std::mem::take(&mut self.folders));
+        all.push((time, folder));
+        if all.len() > MOST_FOLDERS {
+            let (oldest, _) = all.remove(0);
+            all[0] = (all[0].0.max(oldest), None);
+        }
+        self.folders = all.into();
+    }
 }
 
 /// Lets versions that are behind a path's time move it on to the next second, but only as often as seconds pass.
@@ -74,6 +90,7 @@ struct MarkFile {
     file: File,
     /// The start of each path's hash, and its mark's offset and length, sorted.
     index: Vec<([u8; 4], u32, u32)>,
+    has_failed: AtomicBool,
 }
 
 fn key(path: &str) -> (Hash, [u8; 4]) {
@@ -87,26 +104,33 @@ fn read<T: DeserializeOwned>(file: &File, offset: u64, len: usize) -> io::Result
     codec::decode(&bytes).map_err(io::Error::other)
 }
 
+fn temporary(cause: io::Error) -> Error {
+    Error::Io { path: std::env::temp_dir(), cause: Arc::new(cause) }
+}
+
 impl Marks {
-    pub fn get(&self, path: &str) -> Option<Mark> {
-        self.recent.get(path).cloned().or_else(|| {
-            let found = self.files.iter().rev().find_map(|file| file.get(path).transpose())?;
-            Some(found.unwrap_or_else(|cause| {
-                warn!("S3 dates a file too late, as a temporary file cannot be read: {cause}");
-                let latest = self.recent.get("").map_or(0, |top| top.latest);
-                Mark {
-                    change: Some((u64::MAX, latest, None)),
-                    latest,
-                    gone: latest,
-                    skips: Skips::default(),
-                }
-            }))
-        })
+    fn get(&self, path: &str) -> Result<Option<Mark>, Error> {
+        let mut older = self.files.iter().rev().filter_map(|file| {
+            let found = file.get(path).inspect_err(|_| file.has_failed.store(true, Relaxed));
+            found.map_err(temporary).transpose()
+        });
+        self.recent.get(path).cloned().map(Ok).or_else(|| older.next()).transpose()
     }
 
-    pub fn entry(&mut self, path: &str) -> &mut Mark {
-        let known = self.get(path).unwrap_or_default();
-        self.recent.entry(path.to_owned()).or_insert(known)
+    /// Those of the top, of each folder on the way to `path`, and of `path`.
+    pub fn on_the_way<'a>(&self, path: &'a str) -> Result<Vec<(&'a str, Mark)>, Error> {
+        let found = |at| Some(self.get(at).transpose()?.map(|mark| (at, mark)));
+        way_to(path).filter_map(found).collect()
+    }
+
+    pub fn entry(&mut self, path: &str) -> Result<&mut Mark, Error> {
+        let known = self.get(path)?.unwrap_or_default();
+        Ok(self.recent.entry(path.to_owned()).or_insert(known))
+    }
+
+    /// Whether a temporary file has failed, so that all must be found again.
+    pub fn is_damaged(&self) -> bool {
+        self.files.iter().any(|file| file.has_failed.load(Relaxed))
     }
 
     /// Forgets all but the top's.
@@ -115,17 +139,18 @@ impl Marks {
         self.files.clear();
     }
 
-    /// Makes room for so many `more`.
-    pub async fn reserve(&mut self, more: usize) -> io::Result<()> {
+    /// Makes room for so many `more`. Says whether the table takes that many.
+    pub async fn reserve(&mut self, more: usize) -> Result<bool, Error> {
         if self.recent.len() + more <= MOST_MARKS {
-            return Ok(());
+            return Ok(true);
         } else if self.files.len() >= MOST_FILES {
-            return Err(io::Error::other("too many paths have changed"));
+            return Ok(false);
         }
-        let top = HashMap::from([(String::new(), self.get("").unwrap_or_default())]);
+        let top = HashMap::from([(String::new(), self.get("")?.unwrap_or_default())]);
         let marks = std::mem::replace(&mut self.recent, top);
-        self.files.push(tokio::task::spawn_blocking(|| MarkFile::write(marks)).await??.into());
-        Ok(())
+        let file = tokio::task::spawn_blocking(|| MarkFile::write(marks)).await;
+        self.files.push(file.map_err(|_| Error::Closed)?.map_err(temporary)?.into());
+        Ok(true)
     }
 }
 
@@ -141,7 +166,7 @@ impl MarkFile {
             offset += row.len() as u32;
         }
         index.sort_unstable();
-        Ok(Self { file: out.into_inner()?, index })
+        Ok(Self { file: out.into_inner()?, index, has_failed: false.into() })
     }
 
     fn get(&self, path: &str) -> io::Result<Option<Mark>> {
@@ -185,11 +210,11 @@ impl Batches {
         }
     }
 
-    pub fn finish(mut self) -> io::Result<impl Iterator<Item = io::Result<Vec<Difference>>>> {
+    pub fn finish(mut self) -> Result<impl Iterator<Item = Result<Vec<Difference>, Error>>, Error> {
         self.flush();
-        let (file, mut offset) = (self.file?, 0);
+        let (file, mut offset) = (self.file.map_err(temporary)?, 0);
         Ok(self.lens.into_iter().map(move |len| {
-            let rows: Vec<_> = read(&file, offset, len)?;
+            let rows: Vec<_> = read(&file, offset, len).map_err(temporary)?;
             offset += len as u64;
             Ok(rows.into_iter().map(|(path, old, new)| Difference { path, old, new }).collect())
         }))

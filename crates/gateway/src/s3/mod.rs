@@ -10,9 +10,11 @@ mod allowed;
 mod answer;
 mod api;
 mod backlog;
+mod calendar;
 mod change;
 mod checksum;
 mod commit;
+mod compare;
 mod complete;
 mod dates;
 mod deletions;
@@ -58,8 +60,8 @@ use s3s::service::{S3Service, S3ServiceBuilder};
 use sectionstore_client::{Client, Error, Grant, Name, Reader};
 use tokio::time::timeout;
 
+use self::calendar::Calendar;
 use self::commit::Writer;
-use self::dates::Calendar;
 pub use self::noted::HiddenChanges;
 use self::refusal::{Answer, Refusal, refuse};
 use self::wire::{MOST_XML_BYTES, Wire};
@@ -174,7 +176,7 @@ pub(crate) fn add(
     if shared.read_ahead.is_some() {
         reader = reader.with_decoded_pages(DECODED_PAGES);
     }
-    let (mut accounts, calendar) = (HashMap::new(), Arc::new(Calendar::following(client)));
+    let (mut accounts, calendar) = (HashMap::new(), Arc::new(Calendar::new(client.clone())));
     for S3Key { access_key, secret_key, grants } in keys {
         let writers =
             grants.into_iter().map(|grant| Writer::start(shared, client, &calendar, grant));

@@ -17,10 +17,17 @@ use sectionstore_client::{
 use sectionstore_protocol::{Address, Hash, codec};
 use serde::{Deserialize, Serialize};
 
-use super::dates::{self, MOST_DIFFERENCES, VERSIONS_AT_ONCE, is_hidden, may_pass};
+use super::calendar::{VERSIONS_AT_ONCE, undated};
+use super::compare::{self, Changes, MOST_DIFFERENCES, for_good, is_hidden, passing};
+use super::{dates, object};
 
 /// Stands for a path and the link at it.
 pub(super) type Id = [u8; 16];
+
+/// Stands for all paths that the note's version lacks.
+const GONE: Id = [0; 16];
+/// No row that a gateway has made is further ahead, and a thief's must not date every new path.
+const MOST_LEAD_MS: u64 = 120_000;
 
 /// The changes that takedowns hide, in all names. This is a stored format: see `docs/rescue.md`.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -51,6 +58,8 @@ pub(super) struct Noted {
     /// The number of the version whose links these have.
     pub by: u64,
     pub changes: Vec<(Difference, Option<u64>)>,
+    /// The latest time in the rows of the paths that are left out.
+    pub gone: u64,
     pub dropped: BTreeMap<Id, u64>,
 }
 
@@ -103,27 +112,27 @@ impl HiddenChanges {
                 finest = Some(it);
             }
         }
-        let compare = |(before, version): dates::Step| async move {
-            let by = |reader| dates::changes(reader, before.as_ref(), &version, MOST_DIFFERENCES);
+        let compare = |step: compare::Step| async move {
+            let by = |reader| Changes::of(reader, &step, MOST_DIFFERENCES);
             let own = if is_hidden(&passing(by(afterwards).await)?) {
                 Some(passing(by(steward).await)?)
             } else {
                 None
             };
-            Ok::<_, Error>((version.address(), own))
+            Ok::<_, Error>((step.1.address(), own))
         };
-        let steps = dates::undated(steward, newest).await?;
+        let steps = undated(steward, newest).await?;
         let mut compared = stream::iter(steps).map(compare).buffered(VERSIONS_AT_ONCE);
         let mut dropped = Vec::new();
         while let Some((version, own)) = compared.try_next().await? {
             let Some(own) = own else { continue };
             let step = match (is_hidden(&own), own, earlier.remove(&version)) {
-                (false, Ok((changes, rows)), _) => {
+                (false, Ok(Changes { paths, dropped: rows, .. }), _) => {
                     dropped.extend((!rows.is_empty()).then_some((version, rows)));
-                    Step { changed: note.ids(tree, changes).await?.0, ..Step::default() }
+                    Step { changed: note.ids(tree, paths, 0).await?.0, ..Step::default() }
                 }
-                (.., Some(Noted { changes, dropped, .. })) => {
-                    let (changed, is_coarse) = note.ids(tree, changes).await?;
+                (.., Some(Noted { changes, gone, dropped, .. })) => {
+                    let (changed, is_coarse) = note.ids(tree, changes, gone).await?;
                     if is_coarse && note.finer.is_none() {
                         note.finer = finest.map(|it| Box::new(Note { finer: None, ..it.clone() }));
                     }
@@ -148,19 +157,6 @@ impl HiddenChanges {
     }
 }
 
-/// Fails only with an error that may pass.
-fn passing<T>(result: Result<T, Error>) -> Result<Result<T, Error>, Error> {
-    match result {
-        Err(cause) if may_pass(&cause) => Err(cause),
-        result => Ok(result),
-    }
-}
-
-/// The same, and gives None for any other error.
-fn for_good<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
-    passing(result).map(Result::ok)
-}
-
 impl Note {
     async fn replay(&self, reader: &Reader) -> Result<HashMap<Address, Noted>, Error> {
         let version = reader.version(self.by).await?;
@@ -172,17 +168,19 @@ impl Note {
         };
         let step = |(address, Step { changed, dropped }): (&Address, &Step)| {
             let changes = changed.iter().filter_map(change).collect();
-            (*address, Noted { by: version.number(), changes, dropped: dropped.clone() })
+            let gone = changed.get(&GONE).and_then(|(time, _)| *time).unwrap_or(0);
+            (*address, Noted { by: version.number(), changes, gone, dropped: dropped.clone() })
         };
         Ok(self.steps.iter().map(step).collect())
     }
 
     /// The ids of those `changes` whose paths are in `tree`. A folder that is hidden there stands for all in it,
-    /// and this also says whether one does.
+    /// and this also says whether one does. The times of the others are added to those that are `gone` already.
     async fn ids(
         &mut self,
         tree: &Edit,
         changes: Vec<(Difference, Option<u64>)>,
+        mut gone: u64,
     ) -> Result<(BTreeMap<Id, (Option<u64>, bool)>, bool), Error> {
         let (mut ids, mut is_coarse) = (BTreeMap::new(), false);
         'changes: for (Difference { path, new, .. }, time) in changes {
@@ -190,7 +188,11 @@ impl Note {
             for at in dates::way_to(&path) {
                 match for_good(tree.get(at).await)? {
                     Some(Some(link)) => way.push(id(at, &link)),
-                    Some(None) => continue 'changes,
+                    Some(None) => {
+                        let is_credible = |time: &u64| *time <= object::now() + MOST_LEAD_MS;
+                        gone = gone.max(time.filter(is_credible).unwrap_or(0));
+                        continue 'changes;
+                    }
                     None => {
                         (is_removed, is_coarse) = (false, true);
                         break;
@@ -203,6 +205,7 @@ impl Note {
             *noted = (noted.0.max(time), noted.1 && is_removed);
             self.above.extend(way);
         }
+        ids.extend((gone > 0).then_some((GONE, (Some(gone), true))));
         Ok((ids, is_coarse))
     }
 

@@ -57,7 +57,7 @@ impl Refusal {
 
     /// Whether the same request may succeed a little later.
     pub fn may_pass(&self) -> bool {
-        self.status == Some(StatusCode::SERVICE_UNAVAILABLE)
+        self.status.or(self.code.status_code()) == Some(StatusCode::SERVICE_UNAVAILABLE)
     }
 }
 

@@ -30,7 +30,7 @@ impl Store {
         if version.is_none() && !self.is_granted(&name) {
             return Err(Error::NoSuchName(name).into());
         }
-        let reader = unless_withdrawn(&self.reader, self.shared.deny.takedowns());
+        let reader = unless_withdrawn(&self.reader, self.shared.deny.current_takedowns().await?);
         let attributes = Attributes::of(&reader, version.as_ref());
         Ok(Snapshot { store: self, name, version, attributes, reader, dates: OnceCell::new() })
     }
@@ -61,12 +61,10 @@ impl Snapshot<'_> {
         let record = Record::read(&self.attributes, path, link).await?;
         let (row, version) = (record.as_ref().map(|it| it.time), self.version.as_ref());
         let Some(record) = record.or_else(|| Record::plain(link)) else { return Ok(None) };
-        let dates = self.dates.get_or_init(|| self.store.calendar.at(&self.reader, version)).await;
-        let time = dates.of(&self.reader, path, link, row).await;
-        Ok(time.or(version.map(CollectionVersion::time_ms)).map(|time| Record {
-            time,
-            shares_its_second: dates.is_shared(path, time),
-            ..record
-        }))
+        let Store { calendar, reader, .. } = self.store;
+        let dates = self.dates.get_or_try_init(|| calendar.at(reader, version)).await?;
+        let time = dates.of(&self.reader, path, link, row).await?;
+        let Some(time) = time.or(version.map(CollectionVersion::time_ms)) else { return Ok(None) };
+        Ok(Some(Record { time, shares_its_second: dates.is_shared(path, time)?, ..record }))
     }
 }

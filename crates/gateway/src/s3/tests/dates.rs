@@ -3,23 +3,32 @@
 use s3s::S3ErrorCode;
 use sectionstore_client::{Attributes, CollectionVersion, Edit};
 
-use super::super::change::Outcome;
+use super::super::change::{Outcome, Searches};
 use super::*;
 
-/// One in a network whose steward has noted nothing.
+/// One in a network whose steward has noted nothing, and in which all members answer.
 fn calendar() -> Calendar {
-    Calendar::new(|| Box::pin(async { Vec::new() }))
+    Calendar::new(Heard(<_>::default(), true))
 }
 
 pub(super) struct Bucket {
     pub memory: Arc<Memory>,
     calendar: Calendar,
+    /// The dates and the reader of the gateway that writes, if anything is hidden from it.
+    pub writer: Option<(Calendar, Reader)>,
+    searches: Searches,
     pub versions: Vec<CollectionVersion>,
 }
 
 impl Bucket {
     pub fn new() -> Self {
-        Self { memory: Memory::new(1024), calendar: calendar(), versions: Vec::new() }
+        Self {
+            memory: Memory::new(1024),
+            calendar: calendar(),
+            writer: None,
+            searches: <_>::default(),
+            versions: Vec::new(),
+        }
     }
 
     pub async fn file(&self, text: &str) -> Link {
@@ -44,14 +53,27 @@ impl Bucket {
     }
 
     pub async fn commit(&mut self, changes: &[Change]) -> Vec<Outcome> {
-        let (reader, base, mut outcomes) = (self.memory.reader(), self.versions.last(), Vec::new());
-        let mut draft = Draft::after(&reader, base, self.calendar.at(&reader, base).await);
+        self.commit_at(changes, None).await
+    }
+
+    /// The same at a gateway with this `clock`.
+    pub async fn commit_at(&mut self, changes: &[Change], clock: Option<u64>) -> Vec<Outcome> {
+        let (all, base, mut outcomes) = (self.memory.reader(), self.versions.last(), Vec::new());
+        let (calendar, reader) =
+            self.writer.as_ref().map_or((&self.calendar, &all), |it| (&it.0, &it.1));
+        let dates = calendar.at(&all, base).await.unwrap();
+        let mut draft = Draft::after(reader, base, dates).resuming(&self.searches);
+        draft.now = clock.unwrap_or(draft.now);
         for change in changes {
             outcomes.push(draft.take(change).await.unwrap());
         }
         let time =
             outcomes.iter().flatten().flatten().copied().chain(base.map(|it| it.time_ms())).max();
-        draft.finish().await.unwrap().inspect(|edit| self.publish(edit, time.unwrap_or(0)));
+        draft
+            .finish()
+            .await
+            .unwrap()
+            .inspect(|edit| self.publish(edit, clock.or(time).unwrap_or(0)));
         outcomes
     }
 
@@ -71,8 +93,9 @@ impl Bucket {
             .await
             .unwrap()
             .map(|it| it.time);
-        let by =
-            async |it: &Calendar| it.at(&reader, newest).await.of(&reader, path, &link, row).await;
+        let by = async |it: &Calendar| {
+            it.at(&reader, newest).await.unwrap().of(&reader, path, &link, row).await.unwrap()
+        };
         assert_eq!(by(&self.calendar).await, by(&calendar()).await);
         by(&self.calendar).await.unwrap()
     }
@@ -152,12 +175,18 @@ async fn the_versions_of_s3_are_passed_over_and_a_lost_page_does_not_close_the_b
         bucket.send(&number.to_string(), "x", 9_000).await;
     }
     let (reader, before) = (bucket.memory.reader(), bucket.memory.state().reads);
-    calendar().at(&reader, bucket.versions.last()).await;
+    calendar().at(&reader, bucket.versions.last()).await.unwrap();
     assert!(bucket.memory.state().reads - before < 10);
 
     let (calendar, link) = (self::calendar(), bucket.file("a").await);
     let time = async || {
-        calendar.at(&reader, bucket.versions.last()).await.of(&reader, "a", &link, None).await
+        calendar
+            .at(&reader, bucket.versions.last())
+            .await
+            .unwrap()
+            .of(&reader, "a", &link, None)
+            .await
+            .unwrap()
     };
     bucket.memory.state().unavailable.extend(bucket.versions[0].link().top());
     assert_eq!(time().await, Some(8_000));
@@ -252,8 +281,8 @@ async fn a_burst_of_versions_adds_only_a_second_for_each_clock_to_the_lead_of_a_
             let clock = now + if number % every == 0 { lead } else { 0 };
             bucket.put("a", &number.to_string(), clock).await;
             let (reader, link) = (bucket.memory.reader(), bucket.at("a").await.unwrap());
-            let dates = bucket.calendar.at(&reader, bucket.versions.last()).await;
-            let time = dates.of(&reader, "a", &link, None).await.unwrap();
+            let dates = bucket.calendar.at(&reader, bucket.versions.last()).await.unwrap();
+            let time = dates.of(&reader, "a", &link, None).await.unwrap().unwrap();
             assert!(before < time && time <= now + most, "{time} at {now}, after {before}");
             before = time;
         }
@@ -267,9 +296,11 @@ async fn a_date_that_two_puts_of_a_file_share_meets_no_condition() {
     bucket.put("a", "1884", 5_100).await;
     for (time, first_sure) in [(5_900, 6), (6_100, 6)] {
         bucket.put("a", &time.to_string(), time).await;
-        let dates = bucket.calendar.at(&bucket.memory.reader(), bucket.versions.last()).await;
+        let dates =
+            bucket.calendar.at(&bucket.memory.reader(), bucket.versions.last()).await.unwrap();
         assert_eq!(bucket.time("a").await, time);
-        let record = Record { time, shares_its_second: dates.is_shared("a", time), ..record() };
+        let record =
+            Record { time, shares_its_second: dates.is_shared("a", time).unwrap(), ..record() };
         let sure = (0..9).find(|second| {
             let date =
                 httpdate::fmt_http_date(SystemTime::UNIX_EPOCH + Duration::from_secs(*second));
@@ -329,8 +360,8 @@ async fn a_put_knows_that_it_shares_its_second_with_a_deleted_object() {
     for key in ["a", "b"] {
         bucket.put(key, "final", 5_900).await;
     }
-    let dates = bucket.calendar.at(&bucket.memory.reader(), bucket.versions.last()).await;
-    assert_eq!(["a", "b"].map(|key| dates.is_shared(key, 5_900)), [true, false]);
+    let dates = bucket.calendar.at(&bucket.memory.reader(), bucket.versions.last()).await.unwrap();
+    assert_eq!(["a", "b"].map(|key| dates.is_shared(key, 5_900).unwrap()), [true, false]);
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! S3's rules, over chunks in memory. The system tests have its calls, as those need a quorum.
 
+mod clocks;
 mod dates;
 mod wire;
 mod withdrawn;
@@ -7,17 +8,43 @@ mod withdrawn;
 use std::time::{Duration, SystemTime};
 
 use axum::http::HeaderMap;
+use futures_util::future::BoxFuture;
 use s3s::dto::{ETagCondition, Timestamp};
 use sectionstore_client::Link;
 use sectionstore_client::testing::Memory;
-use sectionstore_protocol::Params;
+use sectionstore_protocol::notice::Notices;
 use sectionstore_protocol::testing::Cast;
+use sectionstore_protocol::{Address, Params};
 
 use super::change::{Basis, Change, Draft};
 use super::object::{Headers, Key, Record, timestamp};
 use super::*;
 use crate::conditions::Verdict;
 use crate::{Denial, Denials};
+
+/// The notices that a gateway has heard, and whether a chunk that no node gives is on no member.
+#[derive(Clone, Default)]
+struct Heard(Arc<std::sync::Mutex<Notices>>, bool);
+
+impl Heard {
+    fn get(&self) -> Notices {
+        self.0.lock().unwrap().clone()
+    }
+
+    fn set(&self, notices: Notices) {
+        *self.0.lock().unwrap() = notices;
+    }
+}
+
+impl calendar::Network for Heard {
+    fn notices(&self) -> BoxFuture<'_, Result<Notices, Error>> {
+        Box::pin(async { Ok(self.get()) })
+    }
+
+    fn is_lost(&self, _: Address) -> BoxFuture<'_, Result<bool, Error>> {
+        Box::pin(async { Ok(self.1) })
+    }
+}
 
 fn record() -> Record {
     Record::new("etag".into(), Headers::new(), None)
@@ -145,8 +172,7 @@ fn no_flipped_bit_in_a_parts_note_goes_unseen_and_one_of_0_4_0_is_still_read() {
     let id = spool::Folder::create(dir.path(), &bucket, &upload).unwrap();
     let folder = spool::Folder::at(dir.path(), &bucket, &id).unwrap();
     let summary = intake::Summary { bytes: 5, md5: [1; 16], checksum: None };
-    let part =
-        spool::Part { summary, time: 1, chunks: vec![sectionstore_protocol::Address([2; 32]); 8] };
+    let part = spool::Part { summary, time: 1, chunks: vec![Address([2; 32]); 8] };
     folder.keep(folder.draft(0).unwrap(), "1", &part).unwrap();
     let path = dir.path().join("box").join(id).join("1");
     let read = |bytes: &[u8]| {

@@ -1,24 +1,26 @@
 //! The times of keys once versions are withdrawn.
 
 use std::collections::BTreeSet;
-use std::sync::Mutex;
+use std::sync::LazyLock;
 
 use sectionstore_client::{Attributes, CollectionVersion, Edit, Reader};
-use sectionstore_protocol::{Address, codec};
+use sectionstore_protocol::codec;
+use sectionstore_protocol::notice::List;
 
 use super::dates::{Bucket, delete};
 use super::*;
 
 #[derive(Default)]
-struct Steward {
-    withdrawn: BTreeSet<Address>,
-    purged: BTreeSet<Address>,
-    field: Arc<Mutex<Vec<u8>>>,
+pub(super) struct Steward {
+    pub withdrawn: BTreeSet<Address>,
+    pub purged: BTreeSet<Address>,
+    field: Vec<u8>,
+    pub heard: Heard,
 }
 
 impl Steward {
     /// The steward's own reader, and everybody else's.
-    fn readers(&self, bucket: &Bucket) -> (Reader, Reader) {
+    pub fn readers(&self, bucket: &Bucket) -> (Reader, Reader) {
         let without = |reader: Reader, gone: BTreeSet<Address>| {
             reader
                 .with_filter(move |it| gone.get(&it).map_or(Ok(()), |_| Err(Error::TakenDown(it))))
@@ -27,8 +29,8 @@ impl Steward {
         (own.clone(), without(own, self.withdrawn.clone()))
     }
 
-    async fn note(&mut self, bucket: &Bucket) {
-        let ((own, public), field) = (self.readers(bucket), self.field.lock().unwrap().clone());
+    pub async fn note(&mut self, bucket: &Bucket) {
+        let ((own, public), field) = (self.readers(bucket), self.field.clone());
         let mut all = HiddenChanges::read(&own, &field).await.unwrap();
         all.update(all.note((&own, &public), bucket.versions.last().unwrap()).await.unwrap());
         let field = match all.to_file(0) {
@@ -37,25 +39,44 @@ impl Steward {
             }
             None => Vec::new(),
         };
-        *self.field.lock().unwrap() = field;
+        self.field = field;
+        self.announce();
     }
 
-    fn calendar(&self) -> Calendar {
-        let field = self.field.clone();
-        Calendar::new(move || Box::pin(std::future::ready(field.lock().unwrap().clone())))
+    /// To a gateway, a purged chunk is like a withdrawn one.
+    fn announce(&self) {
+        static CAST: LazyLock<Cast> = LazyLock::new(|| Cast::new(Params::default()));
+        let (list, pieces) = List::new(self.withdrawn.union(&self.purged).map(|chunk| chunk.0));
+        let mut notices = Notices::default();
+        let signed = notices.amend_steward(&CAST.network, &CAST.steward().secret, |notice| {
+            (notice.withdrawn, notice.hidden_changes) = (list, self.field.clone());
+        });
+        signed.unwrap();
+        notices.add_pieces(&pieces);
+        self.heard.set(notices);
+    }
+
+    pub fn calendar(&self) -> Calendar {
+        Calendar::new(self.heard.clone())
     }
 
     /// The time of the file at `path`, if readers get it.
-    async fn time(&self, bucket: &Bucket, calendar: &Calendar, path: &str) -> Option<u64> {
+    pub async fn time(&self, bucket: &Bucket, calendar: &Calendar, path: &str) -> Option<u64> {
         let (reader, newest) = (self.readers(bucket).1, bucket.versions.last());
         let link = reader.resolve(newest?.link(), path).await.ok()?;
         let row = Record::read(&Attributes::of(&reader, newest), path, &link).await.unwrap();
-        calendar.at(&reader, newest).await.of(&reader, path, &link, row.map(|it| it.time)).await
+        calendar
+            .at(&bucket.memory.reader(), newest)
+            .await
+            .unwrap()
+            .of(&reader, path, &link, row.map(|it| it.time))
+            .await
+            .unwrap()
     }
 }
 
 /// All chunks of `version`.
-async fn chunks(bucket: &Bucket, version: &CollectionVersion) -> BTreeSet<Address> {
+pub(super) async fn chunks(bucket: &Bucket, version: &CollectionVersion) -> BTreeSet<Address> {
     let mut all = BTreeSet::new();
     for link in version.attributes().into_iter().chain([version.link()]) {
         all.extend(bucket.memory.reader().chunks(link).await.unwrap());
@@ -116,7 +137,7 @@ async fn no_run_of_edits_withdrawals_purges_and_undos_moves_a_time() {
             {
                 bucket.versions.truncate(kept);
             }
-            hidden_in_all += usize::from(!steward.field.lock().unwrap().is_empty());
+            hidden_in_all += usize::from(!steward.field.is_empty());
             let started = steward.calendar();
             for path in PATHS {
                 if bucket.at(path).await.is_some() {
@@ -140,6 +161,7 @@ async fn a_gateway_that_has_lacked_the_note_mends_its_times_when_that_comes() {
     }
     bucket.put("mistake", "mended", 20_000).await;
     steward.withdrawn.extend(bucket.versions[1].link().top());
+    steward.announce();
     let calendar = steward.calendar();
     assert_eq!(steward.time(&bucket, &calendar, "page").await, Some(20_000));
     steward.note(&bucket).await;
@@ -157,6 +179,7 @@ async fn a_note_that_outlasts_an_undo_dates_no_file_too_early() {
     steward.withdrawn.extend([forged, bucket.versions[3].link().top(), newest.top()].concat());
     steward.note(&bucket).await;
     steward.withdrawn.remove(&newest.top()[0]);
+    steward.announce();
     assert_eq!(steward.time(&bucket, &steward.calendar(), "box/page").await, Some(20_000));
 }
 
@@ -202,16 +225,17 @@ async fn after_a_theft_is_undone_and_withdrawn_only_what_the_thief_has_changed_i
         let mut steward = Steward { withdrawn, ..Steward::default() };
         steward.note(&bucket).await;
         let (reader, newest) = (steward.readers(&bucket).1, bucket.versions.last());
-        let dates = steward.calendar().at(&reader, newest).await;
+        let dates = steward.calendar().at(&bucket.memory.reader(), newest).await.unwrap();
         for (path, (before, is_changed)) in PATHS.into_iter().zip(latest) {
             let link = bucket.at(path).await.unwrap();
             let row = Record::read(&Attributes::of(&reader, newest), path, &link).await.unwrap();
-            let time = dates.of(&reader, path, &link, row.map(|it| it.time)).await.unwrap();
+            let time =
+                dates.of(&reader, path, &link, row.map(|it| it.time)).await.unwrap().unwrap();
             let was_forged = bucket.memory.reader().resolve(&forged, path).await.unwrap() != link;
             let is_right = if time == before { !was_forged } else { is_changed && time > before };
             assert!(is_right, "seed {seed}: {path} has {time} after {before}");
         }
-        assert!(dates.seen(&reader, "spam", None, None).await >= 250_000);
+        assert!(dates.seen(&reader, ("spam", None, None), 0).await.unwrap().0 >= 250_000);
     }
 }
 
@@ -283,11 +307,12 @@ async fn a_withdrawal_moves_no_time_after_any_edit_has_followed_the_stolen_grant
         let mut steward = Steward { withdrawn, ..Steward::default() };
         steward.note(&bucket).await;
         let (reader, newest) = (steward.readers(&bucket).1, bucket.versions.last());
-        let dates = steward.calendar().at(&reader, newest).await;
+        let dates = steward.calendar().at(&bucket.memory.reader(), newest).await.unwrap();
         for path in PATHS {
             let Some(link) = bucket.at(path).await else { continue };
             let row = Record::read(&Attributes::of(&reader, newest), path, &link).await.unwrap();
-            let time = dates.of(&reader, path, &link, row.map(|it| it.time)).await.unwrap();
+            let time =
+                dates.of(&reader, path, &link, row.map(|it| it.time)).await.unwrap().unwrap();
             let is_restored = part.is_some_and(|part| path.starts_with(part));
             let is_right = match before.iter().find(|it| it.0 == path && it.1 == link) {
                 // Its row has gone, so it may count as written again, or have any time since these bytes came.
