@@ -215,8 +215,10 @@ fn and_more(paths: usize) -> String {
 
 fn standing(cause: PublishError) -> &'static str {
     match cause {
-        PublishError::Refused(_) => "not published",
-        PublishError::Undecided(_) | PublishError::TooSoon => "not known to be published",
+        PublishError::Refused(_) | PublishError::Misdated { by_all: true } => "not published",
+        PublishError::Undecided(_)
+        | PublishError::TooSoon
+        | PublishError::Misdated { by_all: false } => "not known to be published",
     }
 }
 

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use sectionstore_protocol::names::{self, Head, STRIDE, StampedVersion};
-use sectionstore_protocol::wire::{Call, Response, custody};
+use sectionstore_protocol::wire::{Call, Request, Response, custody};
 use sectionstore_protocol::{Address, Grant, Name, PublicKey, Stamp, codec};
 
 use crate::history::History;
@@ -151,7 +152,8 @@ impl CollectionVersion {
         }
     }
 
-    /// Seconds since 1970, by the publisher's clock. Nobody has checked it.
+    /// Seconds since 1970, by the publisher's clock. Elders take none that is over a minute ahead or an hour behind,
+    /// but those of earlier releases have taken any.
     pub fn time(&self) -> u64 {
         Duration::from_nanos(self.record.time).as_secs()
     }
@@ -448,8 +450,24 @@ impl Client {
                 reader.version_up_to(&newest, own.number()).await?.map(|it| it.address)
             }
         };
-        let overtaken = Error::Overtaken { name: own.name().clone(), number: own.number() };
-        (decided == Some(own.address)).then_some(own).ok_or(overtaken)
+        if decided == Some(own.address) {
+            return Ok(own);
+        } else if !is_undone {
+            tokio::spawn(self.clone().tell_of_loss(stamped));
+        }
+        Err(Error::Overtaken { name: own.name().clone(), number: own.number() })
+    }
+
+    /// Elders give a turn to one who keeps losing, but a race may be seen to be lost before they have been asked.
+    async fn tell_of_loss(self, lost: StampedVersion) -> Option<()> {
+        let address = lost.version.name.address(self.network());
+        let section = self.look(move |driver| driver.machine.map().section(&address).cloned());
+        let section = section.await.ok()??;
+        let call = Call { known: section.tip(), request: Request::Publish(lost.into()) };
+        let seats = section.authority.seats.iter();
+        // The answers are known, and without any the next try only has to race again.
+        join_all(seats.map(|seat| self.call(seat.key, call.clone(), FETCH_TIMEOUT))).await;
+        Some(())
     }
 
     /// The stamp that some holder has with the chunk.

@@ -309,7 +309,10 @@ impl<T: Tap> Driver<T> {
             Incoming::Request(id, from, Call { request: Request::Knock, .. }) => {
                 self.knock(id, &from)
             }
-            Incoming::Request(id, from, call) => self.node.handle_request(now, id, from, call),
+            Incoming::Request(id, from, call) => {
+                self.node.set_date(std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
+                self.node.handle_request(now, id, from, call)
+            }
             Incoming::Note(from, note) => self.node.handle_note(now, from, note),
         }
     }

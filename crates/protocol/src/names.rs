@@ -14,6 +14,7 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -154,7 +155,7 @@ pub struct Version {
     pub earlier: Vec<Address>,
     /// The collection's link, encoded. Nodes never look into it.
     pub link: Bytes,
-    /// Nanoseconds since 1970, by the publisher's clock. Nothing is ordered by it. It is so fine because
+    /// Nanoseconds since 1970, by the publisher's clock, which elders [check](Self::is_timely). It is so fine because
     /// two who make the same change with one grant must not sign the same record, or both would win.
     pub time: u64,
     /// The key of the publisher's grant.
@@ -191,6 +192,19 @@ pub fn earlier_numbers(number: u64) -> impl Iterator<Item = u64> {
 }
 
 impl Version {
+    /// How far a new version's date may be ahead of an elder's clock.
+    pub const MOST_AHEAD: Duration = Duration::from_secs(60);
+    /// And behind it. That is more, as a version is dated before its pages are saved.
+    pub const MOST_BEHIND: Duration = Duration::from_secs(3600);
+
+    /// Whether an elder takes it up at this `date` since 1970. S3's times and the guard on ranges rest on that. It is
+    /// each elder's own policy, and no rule of validity. One that `is_undone` may be of any age, and a register of any date.
+    pub fn is_timely(&self, date: Duration, is_undone: bool) -> bool {
+        let own = Duration::from_nanos(self.time);
+        self.name.is_register()
+            || own <= date + Self::MOST_AHEAD && (is_undone || date <= own + Self::MOST_BEHIND)
+    }
+
     /// The smallest chunk size, so that a version fits a chunk in every network.
     pub const MAX_BYTES: usize = 1024;
 

@@ -18,6 +18,7 @@ mod checker;
 mod connections;
 mod contacts;
 mod crafted;
+mod dates_and_turns;
 mod deny;
 mod desk;
 mod dev;

@@ -385,6 +385,10 @@ impl Committer {
                 Err(cause @ Error::NotPublished(PublishError::Refused(_))) => {
                     return Err(cause.into());
                 }
+                Err(cause @ Error::NotPublished(PublishError::Misdated { .. })) => {
+                    warn!("S3's writes to {} fail: {cause}", self.name);
+                    return Err(refuse!(InternalError, "at the gateway, {cause}"));
+                }
                 // It may have been decided. Judged again, a write would then fail on its own condition.
                 Err(cause) => warn!("S3's writes to {} have to wait: {cause}", self.name),
             }

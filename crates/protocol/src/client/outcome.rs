@@ -40,6 +40,12 @@ pub enum PublishError {
     TooSoon,
     #[error("the section refuses it: {0}")]
     Refused(Invalid),
+    /// Most elders refuse its date. Unless that is every one, the others may still have it decided.
+    #[error(
+        "this machine's clock is over a minute ahead of the elders' clocks, or an hour behind: put it right, and try again"
+    )]
+    #[allow(missing_docs)]
+    Misdated { by_all: bool },
     /// An elder may have it, and then it can still be decided.
     #[error("it is not decided yet, though it may still be: {0}")]
     Undecided(WriteError),

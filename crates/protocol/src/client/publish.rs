@@ -27,6 +27,8 @@ use crate::wire::{Forwarded, Refusal, Reply, Request, Response};
 const MAX_TIME: Duration = Duration::from_secs(60);
 /// Elders that have not answered by then may be out of reach.
 const SLOW: Duration = Duration::from_secs(1);
+/// For the other elders, once a quorum has refused a version's date.
+const DATE_WAIT: Duration = Duration::from_secs(10);
 /// Looks at a register that come before the usual ones, each pause half of the next.
 const EARLY_LOOKS: u32 = 2;
 /// The pauses stop doubling for these tries, at a fifth of a second. That outlasts the throttle's wait, so
@@ -44,6 +46,9 @@ pub(super) struct Publish {
     answered: BTreeSet<PublicKey>,
     /// Those whose throttle holds it back, and at which generation.
     throttling: BTreeMap<PublicKey, Tip>,
+    /// Those that refuse its date, and whether any has taken it up.
+    misdated: BTreeSet<PublicKey>,
+    is_taken_up: bool,
     /// The open calls that go through another member.
     forwarded: BTreeSet<CallId>,
     /// The generation that a quorum has said to be current since this began.
@@ -62,6 +67,8 @@ impl Publish {
             refusals: BTreeMap::new(),
             answered: BTreeSet::new(),
             throttling: BTreeMap::new(),
+            misdated: BTreeSet::new(),
+            is_taken_up: false,
             forwarded: BTreeSet::new(),
             confirmed: None,
             is_confirming: false,
@@ -88,6 +95,8 @@ impl Publish {
                         Response::Refused(Refusal::TooSoon) => {
                             _ = self.throttling.insert(from, tip)
                         }
+                        Response::Refused(Refusal::Nonsense) => _ = self.misdated.insert(from),
+                        Response::Noted => self.is_taken_up = true,
                         _ => {}
                     }
                 }
@@ -181,6 +190,14 @@ impl Publish {
             seats.filter(|seat| self.throttling.get(&seat.key) == Some(&section.tip()));
         if version.name.is_register() && throttling.count() >= section.authority.quorum() {
             return Some(Err(PublishError::TooSoon));
+        }
+        // One elder with a right clock is enough too, and may be slow to answer.
+        let seats = &section.authority.seats;
+        let misdated = seats.iter().filter(|seat| self.misdated.contains(&seat.key)).count();
+        let by_all = misdated == seats.len() && !self.is_taken_up;
+        let wait = if self.is_taken_up { MAX_TIME } else { DATE_WAIT };
+        if by_all || misdated >= section.authority.quorum() && cx.age() >= wait {
+            return Some(Err(PublishError::Misdated { by_all }));
         }
         // The version is refused only if more than f elders say so, as one of those is honest. They
         // must be at our generation: a refusal from any other says nothing about this state.

@@ -1,6 +1,9 @@
 //! What others ask of a node or tell it, and which of its parts takes each.
 
+use std::time::Duration;
+
 use super::Node;
+use super::chain::Chain;
 use super::copy_check::consent_slot;
 use super::directory::contacts_of;
 use crate::history::{Intent, Invalid, Join, MemberRequest, Summons};
@@ -8,6 +11,19 @@ use crate::io::{Origin, RequestId};
 use crate::notice::Swap;
 use crate::wire::{Call, Note, NoteBody, Refusal, Request, Response, custody, fitting};
 use crate::{Contact, Prefix, PublicKey, Time};
+
+/// Why an elder does not take up the version in `request`, if that has to do with the request itself or with the `date`.
+fn refusal_of_version(chain: &Chain, request: &Request, date: Option<Duration>) -> Option<Refusal> {
+    let (Request::Publish(stamped) | Request::BringBack(stamped)) = request else { return None };
+    let (section, network, version) = (&chain.section, &chain.network, &stamped.version);
+    let is_closed = section.is_closed(network, version);
+    if is_closed && matches!(request, Request::Publish(_)) {
+        return Some(Refusal::Invalid(Invalid::NotNext));
+    }
+    let is_misdated = date.is_some_and(|date| !version.is_timely(date, is_closed));
+    // A publisher takes "invalid" as final, although an elder with another clock may take the version.
+    (is_misdated && section.check_version(network, version).is_ok()).then_some(Refusal::Nonsense)
+}
 
 impl Node {
     /// Takes a request, which gets exactly one reply, now or later.
@@ -130,12 +146,10 @@ impl Node {
                 None if self.phase.is_starting() => Response::Refused(Refusal::Starting),
                 None => Response::Refused(Refusal::NotResponsible),
                 Some(elder) => {
+                    if let Some(refusal) = refusal_of_version(chain, &request, self.date) {
+                        return Some(Response::Refused(refusal));
+                    }
                     let request = match request {
-                        Request::Publish(new)
-                            if chain.section.is_closed(&chain.network, &new.version) =>
-                        {
-                            return Some(Response::Refused(Refusal::Invalid(Invalid::NotNext)));
-                        }
                         Request::BringBack(undone) => Request::Publish(undone),
                         other => other,
                     };
