@@ -10,13 +10,13 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use sectionstore_client::{Client, Error, Name, Reader};
 use sectionstore_os::durable;
 use sectionstore_protocol::names::Head;
 use sectionstore_protocol::{Hash, codec};
 
-use crate::console::note;
+use crate::console::{note, program};
 
 /// A start takes a few round trips. After a longer one, publishers' clocks are not trusted to say what came meanwhile.
 const SLOW_START: Duration = Duration::from_secs(5);
@@ -34,7 +34,7 @@ pub struct Base {
 
 impl Base {
     /// Says that `what` has changed since.
-    pub fn blame(&self, what: impl Display) -> String {
+    fn blame(&self, what: impl Display) -> String {
         match self.is_unvouched {
             false => format!("another publisher has changed {what} meanwhile"),
             true => format!(
@@ -181,11 +181,46 @@ impl KeptBase {
         self.0.iter().for_each(|path| keep(path, &codec::encode(&base)));
     }
 
+    /// Fails unless the change `is_foreseen` by `base`. Once the publisher has been told of a conflict, the next run is
+    /// a new command. A failure that may pass tells nothing, so the base stays.
+    pub fn judge(&self, (name, base): (&Name, Base), is_foreseen: Result<bool>) -> Result<()> {
+        let advice =
+            format!("see `{} diff {name}`, and run this again if it is still right", program());
+        let refusal = match is_foreseen {
+            Ok(true) => return Ok(()),
+            Ok(false) => {
+                anyhow!(
+                    "not published: {}; {advice}",
+                    base.blame(format_args!("the same part of {name}"))
+                )
+            }
+            Err(cause) if cause.downcast_ref().is_some_and(may_pass) => {
+                let way_out = self.0.iter().zip(self.start_path()).map(|(base, start)| {
+                    format!(" (to go on without them, delete {base:?} and {start:?})")
+                });
+                return Err(cause.context(format!(
+                    "not published, as the changes to {name} since this command's first run cannot be read{}",
+                    String::from_iter(way_out)
+                )));
+            }
+            Err(cause) => anyhow!(
+                "not published: {}, perhaps in the same part ({cause:#}); {advice}",
+                base.blame(name)
+            ),
+        };
+        self.forget();
+        Err(refusal)
+    }
+
     /// The next run is a new command.
     pub fn forget(&self) {
         // One that stays costs a refusal.
         self.start_path().iter().chain(&self.0).for_each(|path| drop(durable::remove(path)));
     }
+}
+
+fn may_pass(cause: &Error) -> bool {
+    !matches!(cause, Error::TooDifferent(_) | Error::BadPath { .. }) && cause.unread().may_pass()
 }
 
 /// As far as `path` exists. A run may fail because its disk is not plugged in.
@@ -221,6 +256,24 @@ mod tests {
     use sectionstore_protocol::testing::Cast;
 
     use super::*;
+
+    #[test]
+    fn a_base_is_forgotten_only_once_a_conflict_has_been_told() {
+        let (dir, chunk) = (tempfile::tempdir().unwrap(), sectionstore_protocol::Address([7; 32]));
+        let kept = KeptBase::new(Some(dir.path()), Some(Hash([1; 32])));
+        let (name, base) = ("maps".parse().unwrap(), Base { head: None, is_unvouched: false });
+        for (judged, stays) in [
+            (Err(Error::Unavailable(chunk)), true),
+            (Err(Error::Allowance { wait: SLOW_START }), true),
+            (Err(Error::TakenDown(chunk)), false),
+            (Ok(false), false),
+        ] {
+            kept.set(None);
+            let said = kept.judge((&name, base), judged.map_err(Into::into)).unwrap_err();
+            assert_eq!(kept.0.as_ref().unwrap().exists(), stays, "{said}");
+            assert_eq!(said.to_string().contains("the same part"), !stays, "{said}");
+        }
+    }
 
     #[tokio::test]
     async fn a_version_that_may_have_come_since_the_start_is_not_the_base() {

@@ -1,6 +1,7 @@
 //! What a command changes in a collection, and whether that change may go on top of others' versions.
 
 use std::collections::HashSet;
+use std::future::ready;
 use std::pin::pin;
 use std::sync::{Mutex, OnceLock};
 
@@ -17,6 +18,9 @@ use super::EditTarget;
 use super::summary::MOST_DIFFERENCES;
 use super::touched::{SetPaths, VERSIONS_AT_ONCE};
 use crate::console::note;
+
+const NO_METADATA: &str =
+    "not published, as its S3 metadata cannot be read (`cp` brings back the files alone)";
 
 pub enum CollectionChange {
     /// A folder takes the place of `to`. So does a file, unless `to` is a folder to put it in.
@@ -78,9 +82,12 @@ pub(super) async fn warn_of_twins(reader: &Reader, old: &Link, steps: &Steps) {
 
 /// A node would only say that such a chunk is not there.
 pub(super) async fn unless_taken_down(client: &Client, reader: &Reader) -> Result<Reader, Error> {
-    let takedowns = client.takedowns().await?;
+    Ok(without(reader, client.takedowns().await?))
+}
+
+fn without(reader: &Reader, takedowns: Takedowns) -> Reader {
     let check = move |chunk| takedowns.of(&chunk).map_or(Ok(()), |_| Err(Error::TakenDown(chunk)));
-    Ok(reader.clone().with_filter(check))
+    reader.clone().with_filter(check)
 }
 
 fn folder_of(path: &str) -> &str {
@@ -129,7 +136,7 @@ impl CollectionChange {
             let reader = unless_taken_down(client, reader).await?;
             let done =
                 Attributes::of(&reader, newest).bring_back(attributes.as_ref(), path, edit).await;
-            done.context("not published, as its S3 metadata cannot be read (`cp` brings back the files alone)")?;
+            done.context(NO_METADATA)?;
         }
         Ok(())
     }
@@ -176,13 +183,13 @@ impl CollectionChange {
                 .ensure_not_withdrawn(link, now)
                 .await
                 .context("not moved, as it must have nothing in it that is withdrawn (`rm` takes that out)"),
-            (Self::Restore { link, path, .. }, _) => {
+            (Self::Restore { link, path, attributes }, _) => {
                 let top = link.top().iter().find(|top| now.of(top).is_some());
                 top.map_or(Ok(()), |top| Err(Error::TakenDown(*top))).context("not published")?;
                 // A whole version has the earlier one's paths, which spare unless its top is withdrawn.
                 // A part comes out from under the withdrawals of the folders above it.
                 if path.split('/').all(str::is_empty) {
-                    return Ok(());
+                    return ensure_whole(&client.reader(), attributes.as_ref(), now).await;
                 }
                 client.ensure_not_withdrawn(link, now).await.context(
                     "not published, as a part must have nothing in it that is withdrawn \
@@ -314,6 +321,13 @@ impl CollectionChange {
     }
 }
 
+/// S3 could neither read nor write a bucket whose `attributes` lack a page.
+async fn ensure_whole(reader: &Reader, attributes: Option<&Link>, now: &Takedowns) -> Result<()> {
+    let Some(Link::Folder(tree)) = attributes.filter(|_| !now.is_empty()) else { return Ok(()) };
+    let reader = without(reader, now.clone());
+    reader.list(tree).try_for_each(|_| ready(Ok(()))).await.context(NO_METADATA)
+}
+
 /// Once one twin is gone, its path leads to the other. So the same `rm` or `mv`, run twice, would take both.
 async fn ensure_no_lost_twin(
     reader: &Reader,
@@ -417,6 +431,7 @@ async fn inside(edit: &Edit, to: &EditTarget, own_name: Option<&str>) -> Result<
 mod tests {
     use sectionstore_client::FolderEntry;
     use sectionstore_client::testing::{Memory, fail_each_call};
+    use sectionstore_protocol::notice::{List, Notices};
     use sectionstore_protocol::testing::Cast;
     use sectionstore_protocol::{Address, Params, codec};
 
@@ -439,6 +454,29 @@ mod tests {
         for (newest, is_foreseen) in [(&base, true), (&changed, false)] {
             let versions = (Some(base.head()), Some(newest));
             assert_eq!(change.is_foreseen(&reader, versions, &applied).await?, is_foreseen);
+        }
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn a_whole_restore_is_refused_if_its_attributes_are_withdrawn() -> Result<()> {
+        let (memory, cast) = (Memory::new(1024), Cast::new(Params::default()));
+        let (link, tree) = (memory.save_repetitive(&[1]), memory.save_repetitive(&[2]));
+        let client = Client::connect(&cast.ticket(), None).await?.reading_from(memory.clone());
+        let attributes = Some(tree.clone());
+        let change = CollectionChange::Restore { link, path: String::new(), attributes };
+        for (withdrawn, is_safe) in [(Address([7; 32]), true), (tree.top()[0], false)] {
+            let ((list, pieces), mut notices) = (List::new([withdrawn.0]), Notices::default());
+            notices
+                .amend_steward(&cast.network, &cast.steward().secret, |it| it.withdrawn = list)?;
+            notices.add_pieces(&pieces);
+            let mut now = Takedowns::default();
+            now.follow(&notices);
+            let (writer, found) = ((&memory.publisher(), &now), Steps::new());
+            assert_eq!(
+                change.ensure_safe_from_purges(&client, writer, &found).await.is_ok(),
+                is_safe
+            );
         }
         Ok(())
     }

@@ -12,21 +12,22 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use sectionstore_client::{
     Client, CollectionVersion, Edit, Error, GATEWAY_LAG, Grant, Link, Name, Publisher, Reference,
-    Root, Unread,
+    Root,
 };
 use sectionstore_protocol::Hash;
 use sectionstore_protocol::client::PublishError;
 use sectionstore_protocol::history::Invalid;
+use sectionstore_protocol::names::Version;
 use serde_json::json;
 use tokio::time::{Instant, Sleep, sleep};
 
 use super::base::{Base, KeptBase, Start, canonical};
-use super::change::{Applied, warn_of_twins};
+use super::change::{Applied, unless_taken_down, warn_of_twins};
 use super::rows::LeftOverRows;
 use super::summary::Summary;
 use super::{CollectionChange, EditTarget, Origin};
 use crate::access::{Access, Permission, patient};
-use crate::console::{self, Console, note, program};
+use crate::console::{self, Console, note};
 
 /// Between attempts to have the newest version confirmed.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -162,20 +163,9 @@ impl Publishing {
                 return Ok((newest.clone(), None, applied));
             }
             if newest.as_ref().map(CollectionVersion::head) != base.head {
-                let is_foreseen =
-                    change.is_foreseen(&keeping, (base.head, newest.as_ref()), &applied).await;
-                let cause = is_foreseen.as_ref().err().and_then(|it| it.downcast_ref::<Error>());
-                let is_unknown = cause.is_some_and(|it| it.unread() == Unread::Unknown);
-                if !matches!(is_foreseen, Ok(true)) && !is_unknown {
-                    // Whoever runs it again has been told.
-                    kept.forget();
-                }
-                ensure!(
-                    is_foreseen.with_context(|| format!("not published: {}", base.blame(name)))?,
-                    "not published: {}; see `{} diff {name}`, and run this again if it is still right",
-                    base.blame(format_args!("the same part of {name}")),
-                    program()
-                );
+                let history = unless_taken_down(client, &keeping).await?;
+                let versions = (base.head, newest.as_ref());
+                kept.judge((name, base), change.is_foreseen(&history, versions, &applied).await)?;
             }
             origin.ensure_whole_volumes((client, name), change, &applied, self.yes).await?;
             if shown.is_none() {
@@ -192,6 +182,7 @@ impl Publishing {
             change.ensure_safe_from_purges(&with_pages, (&publisher, &now), found).await?;
             // The pages that the edit has made can be withdrawn too, as those of an earlier version.
             publisher = publisher.refusing(now);
+            let dated = std::time::SystemTime::now();
             let saved =
                 client.save_version_unchecked((grant, &publisher), newest.as_ref(), edit).await?;
             // Checking and saving can take long enough for a withdrawal and a purge.
@@ -208,6 +199,9 @@ impl Publishing {
                 Err(Error::NotPublished(PublishError::Refused(Invalid::NotNext))) => {
                     note(format_args!("{name} has changed meanwhile. Going on from there."));
                 }
+                // It has waited so long for its pages that its date has gone stale.
+                Err(Error::NotPublished(PublishError::Misdated { .. }))
+                    if dated.elapsed().is_ok_and(|it| it > Version::MOST_BEHIND / 2) => {}
                 published => return Ok((published?, shown, applied)),
             }
             last_try = Some(applied);
