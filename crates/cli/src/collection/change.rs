@@ -16,9 +16,11 @@ use sectionstore_protocol::notice::Takedowns;
 
 use super::EditTarget;
 use super::summary::MOST_DIFFERENCES;
-use super::touched::{SetPaths, VERSIONS_AT_ONCE};
+use super::touched::SetPaths;
 use crate::console::note;
 
+/// Each reads the few pages on the way to a path.
+const VERSIONS_AT_ONCE: usize = 32;
 const NO_METADATA: &str =
     "not published, as its S3 metadata cannot be read (`cp` brings back the files alone)";
 

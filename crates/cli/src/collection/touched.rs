@@ -7,13 +7,14 @@ use std::future::ready;
 use std::pin::pin;
 use std::sync::mpsc;
 
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use sectionstore_client::{CollectionVersion, Difference, Edit, Error, Link, Reader, spelling};
 
 use super::summary::MOST_DIFFERENCES;
 
-/// Each reads the few pages on the way to a path.
-pub const VERSIONS_AT_ONCE: usize = 32;
+/// Each version reads its record, and the few pages that it has changed on the way to a path.
+const RECORDS_AT_ONCE: usize = 128;
 
 /// The paths that a change sets.
 pub struct SetPaths<'a> {
@@ -38,7 +39,7 @@ impl<'a> SetPaths<'a> {
         Self { paths, scopes }
     }
 
-    /// Whether a version after `base`, up to `newest`, has changed any of them.
+    /// Whether a version after `base`, up to `newest`, has changed any of them. `reader` should keep what it reads.
     pub async fn are_touched(
         &self,
         reader: &Reader,
@@ -46,19 +47,28 @@ impl<'a> SetPaths<'a> {
         newest: &CollectionVersion,
     ) -> Result<bool, Error> {
         let first = base.map_or(0, CollectionVersion::number);
-        let count = usize::try_from(newest.number().saturating_sub(first)).unwrap_or(usize::MAX);
-        let since = reader.log(newest.clone(), count);
-        let links = since.try_take_while(|it| ready(Ok(it.number() > first)));
-        let links = links.map_ok(|it| Some(it.link().clone()));
-        let mut later = Some(newest.link().clone());
-        let steps =
-            links.chain(stream::iter([Ok(base.map(|it| it.link().clone()))])).map_ok(|link| {
-                self.differ(reader, [std::mem::replace(&mut later, link.clone()), link])
-            });
-        pin!(steps.try_buffered(VERSIONS_AT_ONCE)).try_any(ready).await
+        let mut later = newest.clone();
+        loop {
+            // By the versions' pointers, these take a few round trips together.
+            let numbers = (first + 1..later.number()).rev().take(RECORDS_AT_ONCE);
+            let mut run = try_join_all(numbers.map(|it| reader.version_up_to(&later, it))).await?;
+            // A re-founding skips numbers.
+            run.dedup();
+            let run = Vec::from_iter(run.into_iter().flatten().filter(|it| it.number() > first));
+            let ends = if run.is_empty() { vec![base] } else { run.iter().map(Some).collect() };
+            let roots =
+                [Some(&later)].into_iter().chain(ends).map(|it| it.map(|it| it.link().clone()));
+            let roots = Vec::from_iter(roots);
+            let steps = stream::iter(roots.windows(2)).map(|pair| self.differ(reader, pair));
+            if pin!(steps.buffered(RECORDS_AT_ONCE)).try_any(ready).await? {
+                return Ok(true);
+            }
+            let Some(earliest) = run.last() else { return Ok(false) };
+            later = earliest.clone();
+        }
     }
 
-    async fn differ(&self, reader: &Reader, roots: [Option<Link>; 2]) -> Result<bool, Error> {
+    async fn differ(&self, reader: &Reader, roots: &[Option<Link>]) -> Result<bool, Error> {
         if roots[0] == roots[1] {
             return Ok(false);
         }

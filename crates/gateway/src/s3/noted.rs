@@ -58,7 +58,7 @@ pub(super) struct Noted {
     /// The number of the version whose links these have.
     pub by: u64,
     pub changes: Vec<(Difference, Option<u64>)>,
-    /// The latest time in the rows of the paths that are left out.
+    /// The latest time of the paths that are left out.
     pub gone: u64,
     pub dropped: BTreeMap<Id, u64>,
 }
@@ -119,20 +119,20 @@ impl HiddenChanges {
             } else {
                 None
             };
-            Ok::<_, Error>((step.1.address(), own))
+            Ok::<_, Error>((step.1.address(), step.1.time_ms(), own))
         };
         let steps = undated(steward, newest).await?;
         let mut compared = stream::iter(steps).map(compare).buffered(VERSIONS_AT_ONCE);
         let mut dropped = Vec::new();
-        while let Some((version, own)) = compared.try_next().await? {
+        while let Some((version, date, own)) = compared.try_next().await? {
             let Some(own) = own else { continue };
             let step = match (is_hidden(&own), own, earlier.remove(&version)) {
                 (false, Ok(Changes { paths, dropped: rows, .. }), _) => {
                     dropped.extend((!rows.is_empty()).then_some((version, rows)));
-                    Step { changed: note.ids(tree, paths, 0).await?.0, ..Step::default() }
+                    Step { changed: note.ids(tree, paths, (date, 0)).await?.0, ..Step::default() }
                 }
                 (.., Some(Noted { changes, gone, dropped, .. })) => {
-                    let (changed, is_coarse) = note.ids(tree, changes, gone).await?;
+                    let (changed, is_coarse) = note.ids(tree, changes, (date, gone)).await?;
                     if is_coarse && note.finer.is_none() {
                         note.finer = finest.map(|it| Box::new(Note { finer: None, ..it.clone() }));
                     }
@@ -175,12 +175,12 @@ impl Note {
     }
 
     /// The ids of those `changes` whose paths are in `tree`. A folder that is hidden there stands for all in it,
-    /// and this also says whether one does. The times of the others are added to those that are `gone` already.
+    /// and this also says whether one does. The times of the others, in a version of this `date`, count as `gone`.
     async fn ids(
         &mut self,
         tree: &Edit,
         changes: Vec<(Difference, Option<u64>)>,
-        mut gone: u64,
+        (date, mut gone): (u64, u64),
     ) -> Result<(BTreeMap<Id, (Option<u64>, bool)>, bool), Error> {
         let (mut ids, mut is_coarse) = (BTreeMap::new(), false);
         'changes: for (Difference { path, new, .. }, time) in changes {
@@ -190,7 +190,9 @@ impl Note {
                     Some(Some(link)) => way.push(id(at, &link)),
                     Some(None) => {
                         let is_credible = |time: &u64| *time <= object::now() + MOST_LEAD_MS;
-                        gone = gone.max(time.filter(is_credible).unwrap_or(0));
+                        let given =
+                            new.as_ref().map(|_| date.max(time.map_or(0, dates::next_second)));
+                        gone = gone.max(given.or(time).filter(is_credible).unwrap_or(0));
                         continue 'changes;
                     }
                     None => {
