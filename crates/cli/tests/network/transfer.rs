@@ -277,6 +277,7 @@ fn what_get_and_the_map_call_done_is_synced() -> Result<()> {
     get("")?;
     shell.script("grep 'sync(.*/page>' calls; grep 'fadvise.*/page>' calls")?;
     shell.write("new/copy/in/page", "an older scan");
+    shell.run("put new/copy/in/page")?;
     get("")?;
     shell.script("grep 'fchmod(.*/page>' calls").map(drop)
 }

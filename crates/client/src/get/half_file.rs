@@ -6,6 +6,7 @@
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use sectionstore_os::FileExt;
 use sectionstore_protocol::{Address, Hash};
@@ -53,7 +54,7 @@ pub(super) struct Partial {
 impl Partial {
     /// Goes on with `hidden`, or else with one of the `others`, which runs for other links have left for `path`.
     pub fn open(path: PathBuf, hidden: PathBuf, others: &[PathBuf]) -> Result<Self, Error> {
-        let mut is_new = plain_file_bytes(&hidden)?.is_none();
+        let mut is_new = plain_file(&hidden)?.is_none();
         let mut open = || {
             for other in others.iter().filter(|other| **other != hidden) {
                 match Locked::half_file(other, false) {
@@ -81,12 +82,19 @@ impl Partial {
         Ok(Address::of_chunk(&bytes) == span.address)
     }
 
-    pub fn finish(&self, bytes: u64) -> Result<(), Error> {
+    /// It replaces nothing but what was there `before`, if that is given.
+    pub fn finish(&self, bytes: u64, before: Option<Before>) -> Result<(), Error> {
         self.io(|file| {
             ensure_named(file, &self.hidden)?;
             file.set_len(bytes)?;
             let old = replaced(&self.path);
             file.sync_all().inspect_err(|_| drop(fs::remove_file(&self.hidden)))?;
+            let now = Before::of(replaced(&self.path));
+            if now.bytes().is_some() && before.is_some_and(|it| it != now) {
+                return Err(io::Error::other(
+                    "another program has written this meanwhile, so it is kept",
+                ));
+            }
             fs::rename(&self.hidden, &self.path)?;
             // Only now, as no later run could go on with a read-only half file.
             old.inspect(|old| drop(sectionstore_os::copy_access(old, file, false)));
@@ -103,6 +111,25 @@ impl Partial {
 
     pub fn io(&self, work: impl FnOnce(&File) -> io::Result<()>) -> Result<(), Error> {
         work(&self.file.0).map_err(Error::at(&self.path))
+    }
+}
+
+/// The length and time of the file that a run has found under a name, if any.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Before(Option<(u64, Option<SystemTime>)>);
+
+impl Before {
+    /// Fails if anything but a plain file is there.
+    pub fn at(path: &Path) -> Result<Self, Error> {
+        plain_file(path).map(Self::of)
+    }
+
+    fn of(file: Option<fs::Metadata>) -> Self {
+        Self(file.map(|it| (it.len(), it.modified().ok())))
+    }
+
+    pub fn bytes(self) -> Option<u64> {
+        self.0.map(|(bytes, _)| bytes)
     }
 }
 
@@ -136,10 +163,10 @@ pub(crate) fn where_possible(synced: io::Result<()>) -> io::Result<()> {
     })
 }
 
-/// The length of the plain file at `path`, or none if nothing is there.
-pub(super) fn plain_file_bytes(path: &Path) -> Result<Option<u64>, Error> {
+/// The plain file at `path`, or none if nothing is there.
+fn plain_file(path: &Path) -> Result<Option<fs::Metadata>, Error> {
     match fs::symlink_metadata(path) {
-        Ok(found) if found.is_file() => Ok(Some(found.len())),
+        Ok(found) if found.is_file() => Ok(Some(found)),
         Ok(_) => Err(Error::InTheWay(path.to_owned(), "file")),
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         Err(error) => Err(Error::at(path)(error)),

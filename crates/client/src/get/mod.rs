@@ -13,6 +13,8 @@
 pub(crate) mod half_file;
 mod names;
 mod others;
+#[cfg(test)]
+mod tests;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -22,7 +24,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use futures_util::TryStreamExt;
+use futures_util::{TryFutureExt, TryStreamExt, stream};
 use sectionstore_os::FileExt;
 use sectionstore_os::names::to_disk;
 use sectionstore_protocol::{Address, Hash};
@@ -30,7 +32,7 @@ use tokio::sync::OnceCell;
 use tokio_util::task::TaskTracker;
 
 use self::half_file::{
-    Locked, PARTIAL, Partial, end_of_hidden_name, half_files, half_files_below, plain_file_bytes,
+    Before, Locked, PARTIAL, Partial, end_of_hidden_name, half_files, half_files_below,
     reads_as_on_disk, remove_leftover, start_of_hidden_name, where_possible,
 };
 use self::names::RequiredPaths;
@@ -44,7 +46,7 @@ use crate::sync::lock;
 use crate::window::Window;
 use crate::{
     Error, FileLink, Flaw, FolderEntry, FolderLink, IsTakenDown, Link, Reader, TransferProgress,
-    scan, spelling,
+    Unread, scan, spelling,
 };
 
 /// The disk that an entry is reckoned to take at least, as an empty folder takes a block.
@@ -58,20 +60,28 @@ pub(crate) type LeftOut = BTreeMap<PathBuf, Error>;
 /// Whose run it is.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Purpose {
-    /// It keeps half files if something is left out that a later run might fetch.
+    /// It keeps half files if something is left out that a later run might fetch, and replaces only what the network has.
     Get,
+    /// It keeps half files too. Its target is its own.
+    Mirror,
     /// It keeps no half file. Its top may be a made-up folder, which does not count as a level.
     Rescue,
     /// The same for a link that is larger than the disk. What the source has of it may fit.
     RescuePart,
 }
 
+impl Purpose {
+    fn is_rescue(self) -> bool {
+        matches!(self, Self::Rescue | Self::RescuePart)
+    }
+}
+
 impl Reader {
     /// Fetches `link`, so that `target` is that file or folder. Run it again to resume. It fails at once
     /// if another is fetching to the same target, where the system can lock one. Once it succeeds, a power cut undoes nothing.
     ///
-    /// A file appears under its name only when it is whole, and then replaces any other file of
-    /// that name. What else a folder holds is left alone, but for the half files of earlier runs. Nothing is written through a symbolic
+    /// A file appears under its name only when it is whole, and then replaces another file of that name
+    /// only if the network has all of that one's bytes, as it has an earlier version's. What else a folder holds is left alone, but for the half files of earlier runs. Nothing is written through a symbolic
     /// link within a target folder, nor over anything but a plain file. It fails on a disk that
     /// takes two of the names for one, as those do that ignore case, and writes only one of them. On Windows, the names that it
     /// forbids are [escaped](sectionstore_os::names). What the target has under another [spelling] of a name
@@ -152,7 +162,7 @@ impl Reader {
         let mut left_out = get.left_out.into_inner().expect("nothing panics under this lock");
         let target = get.target.to_owned();
         blocking(move || {
-            let is_final = purpose != Purpose::Get || left_out.values().all(is_takedown);
+            let is_final = purpose.is_rescue() || left_out.values().all(is_takedown);
             // Those that this run had no use for would keep the disk full for the next too. The signs stay.
             let is_full = left_out.values().any(is_disk_full);
             let takes_room = |path: &Path| fs::metadata(path).is_ok_and(|it| it.len() > 0);
@@ -265,7 +275,7 @@ impl<'a> Get<'a> {
             window: reader.window(),
             meter: ProgressCounter::new(bytes, progress),
             names: Mutex::new(RequiredPaths::new(target)),
-            purpose: Purpose::Get,
+            purpose: Purpose::Mirror,
             left_out: Mutex::default(),
             failed_jobs: AtomicU64::new(0),
             leftovers: Mutex::default(),
@@ -384,7 +394,7 @@ impl<'a> Get<'a> {
                 self.file(path, file).await.map(|()| vec![])
             }
             GetJob::Entry(_, Link::Folder(folder), nesting)
-                if nesting == MAX_NESTING + u32::from(self.purpose != Purpose::Get) =>
+                if nesting == MAX_NESTING + u32::from(self.purpose.is_rescue()) =>
             {
                 Err(Error::Flawed(folder.page, Flaw::TooDeep))
             }
@@ -440,25 +450,28 @@ impl<'a> Get<'a> {
         let hidden = path.with_file_name(format!("{start}{name:.16}{end}"));
 
         let room = self.window.admit(link.bytes).await;
-        let wanted = link.clone();
-        let others = those_for(&path, &self.leftovers());
-        let opened = blocking(move || {
-            let mut found = Vec::new();
-            let whole = plain_file_bytes(&path)? == Some(wanted.bytes)
-                && reads_as_on_disk(&File::open(&path).map_err(Error::at(&path))?)
-                && scan::link_of(&path, shape, |chunk| found.push(chunk))? == wanted;
-            match whole {
-                true => Ok((None, found)),
-                false => Ok((Some(Partial::open(path, hidden, &others)?), Vec::new())),
-            }
+        let (wanted, at, spares) = (link.clone(), path.clone(), self.purpose == Purpose::Get);
+        let examined = blocking(move || {
+            let (before, mut found) = (Before::at(&at)?, Vec::new());
+            let is_alike = before.bytes() == Some(wanted.bytes);
+            let is_read = before.bytes().is_some() && (is_alike || spares);
+            let whole = is_read && {
+                let is_durable = reads_as_on_disk(&File::open(&at).map_err(Error::at(&at))?);
+                scan::link_of(&at, shape, |chunk| found.push(chunk))? == wanted && is_durable
+            };
+            Ok((whole, before, found))
         });
-        let (partial, found) = opened.await?;
+        let (is_whole, before, found) = examined.await?;
         drop(room);
-        let Some(partial) = partial.map(Arc::new) else {
+        if is_whole {
             self.ensure_public(&found).await?;
             self.meter.advance(link.bytes);
             return Ok(());
-        };
+        } else if spares {
+            self.ensure_stored(&path, found).await?;
+        }
+        let others = those_for(&path, &self.leftovers());
+        let partial = Arc::new(blocking(move || Partial::open(path, hidden, &others)).await?);
         self.leftovers().remove(&partial.hidden);
 
         let spans = self.reader.data_spans(&link, 0..link.bytes);
@@ -469,12 +482,12 @@ impl<'a> Get<'a> {
         // A chunk that fails stops no other's write. That would keep the half file locked, as if it were another run's.
         jobs.close();
         jobs.wait().await;
-        if filled.as_ref().is_err_and(|it| is_takedown(it) || self.purpose != Purpose::Get) {
+        if filled.as_ref().is_err_and(|it| is_takedown(it) || self.purpose.is_rescue()) {
             // No later run will finish it, and this one may go on and take the sign away.
             self.leftovers().insert(partial.hidden.clone());
         }
         blocking(move || match filled {
-            Ok(()) => partial.finish(link.bytes),
+            Ok(()) => partial.finish(link.bytes, spares.then_some(before)),
             Err(error) => partial.remove_if_empty().and(Err(error)),
         })
         .await
@@ -498,6 +511,29 @@ impl<'a> Get<'a> {
         }
         self.meter.advance(span.bytes);
         Ok(())
+    }
+
+    /// Fails unless the network has these `chunks` of the file at `path`, which may be somebody's only copy.
+    async fn ensure_stored(&self, path: &Path, chunks: Vec<Address>) -> Result<(), Error> {
+        let probe = |chunk| self.reader.source.read(chunk, Some(0..1), 0).map_ok(drop);
+        // The top comes last. Most edited files fail there, with one read.
+        let mut chunks = chunks.into_iter().rev();
+        let probed = async {
+            if let Some(top) = chunks.next() {
+                probe(top).await?;
+            }
+            stream::iter(chunks.map(Ok))
+                .try_for_each_concurrent(self.window.most_chunks(), probe)
+                .await
+        };
+        probed.await.map_err(|cause| match cause.unread() {
+            Unread::Unknown => cause,
+            Unread::TakenDown | Unread::Flawed | Unread::Absent | Unread::Missing(_) => {
+                let why = "this has other bytes, of which the network gives no copy, so it is kept: \
+                           move or delete it, or choose another target";
+                Error::at(path)(io::Error::new(ErrorKind::AlreadyExists, why))
+            }
+        })
     }
 
     /// For chunks that are on the disk already, so that no node gets to refuse them.

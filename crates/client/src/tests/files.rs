@@ -36,6 +36,7 @@ async fn a_file_has_one_link_whether_it_comes_from_disk_or_a_stream() {
         assert_eq!(link, Link::File(save(&Memory::new(chunk_bytes), &bytes).await));
         memory.reader().get(&link, &copy, |_| {}).await.unwrap();
         assert!(fs::read(&copy).unwrap() == bytes);
+        fs::remove_file(&copy).unwrap();
     }
 }
 
@@ -145,6 +146,7 @@ async fn an_interrupted_get_resumes_from_what_is_sound_on_disk() {
     reader.get(&link, &target, |_| {}).await.unwrap();
     assert_eq!(memory.state().reads, 2, "a whole file is not fetched again");
     fs::write(&target, vec![0; bytes.len()]).unwrap();
+    save(&memory, &vec![0; bytes.len()]).await;
     reader.get(&link, &target, |_| {}).await.unwrap();
     assert!(fs::read(&target).unwrap() == bytes);
 }
