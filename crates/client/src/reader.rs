@@ -362,6 +362,11 @@ impl Reader {
         Window::new(self.window_bytes, self.source.chunk_bytes())
     }
 
+    /// The network's chunk size.
+    pub fn chunk_bytes(&self) -> usize {
+        self.source.chunk_bytes()
+    }
+
     pub(crate) fn shape(&self) -> Shape {
         Shape { chunk_bytes: self.source.chunk_bytes() }
     }

@@ -3,6 +3,7 @@
 mod import;
 mod sheets;
 
+use std::collections::BTreeMap;
 use std::iter::repeat;
 use std::path::{Path, PathBuf};
 
@@ -153,11 +154,20 @@ async fn find(
     resolver: &Resolver,
     records: Vec<Reference>,
 ) -> Result<Vec<Finding>> {
+    // One head for each name, so that no record's later state spares another's files.
+    let mut standings = BTreeMap::new();
+    for record in &records {
+        if let Root::Name(name, _) = &record.root
+            && !standings.contains_key(name)
+        {
+            standings.insert(name.clone(), client.standing(name).await?);
+        }
+    }
     let find = async |record: Reference| {
         let Root::Name(name, number) = record.root.clone() else {
             return anyhow::Ok(resolver.find(record, None).await);
         };
-        let status = client.standing(&name).await?;
+        let status = &standings[&name];
         let mut finding = resolver.find(record, status.head).await;
         let is_seen = status.head.zip(number).is_some_and(|(head, number)| number <= head.number);
         if !status.is_confirmed && !is_seen {

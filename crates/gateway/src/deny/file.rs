@@ -35,6 +35,9 @@ pub struct Denial {
     /// What the record led to. These are never spared.
     #[serde(skip)]
     pub targets: HashSet<Link>,
+    /// The other folders that it led to, which have only spared files. No list keeps these.
+    #[serde(skip)]
+    pub spared_targets: HashSet<Link>,
     /// The files and folders within those, less what is spared.
     #[serde(skip)]
     pub links: HashSet<Link>,
@@ -169,18 +172,28 @@ impl Denials {
     /// Adds `new`, and gives it as the list has it. It finishes an incomplete denial of the same record, and only
     /// then lifts anything: what that denial has failed to spare.
     pub fn add(&mut self, mut new: Denial) -> &Denial {
-        let is_repeat = |old: &Denial| {
+        let is_repeat = |old: &Denial, new: &Denial| {
             old.record == new.record
                 && (!old.is_complete
-                    || old.has_all_of(&new) && (!new.is_complete || new.has_all_of(old)))
+                    || old.has_all_of(new) && (!new.is_complete || new.has_all_of(old)))
         };
+        let spared = std::mem::take(&mut new.spared_targets);
+        let is_repeat = |old: &Denial| is_repeat(old, &new);
+        let finishes = |old: &Denial| {
+            let has = |it| new.targets.contains(it) || spared.contains(it);
+            new.is_complete && old.targets.iter().all(has)
+        };
+        // A command enters its targets before it knows that it repeats a complete denial.
+        if !spared.is_empty() && self.all.iter().any(|old| old.is_complete && is_repeat(old)) {
+            self.all.retain(|old| old.is_complete || old.record != new.record || !finishes(old));
+        }
         let Some(at) = self.all.iter().position(is_repeat) else {
             self.last_number += 1;
             self.all.push(Denial { number: self.last_number, ..new });
             return &self.all[self.all.len() - 1];
         };
         let old = std::mem::take(&mut self.all[at]);
-        if !new.is_complete || !new.targets.is_superset(&old.targets) {
+        if !finishes(&old) {
             new.targets.extend(old.targets);
             new.links.extend(old.links);
             new.chunks.extend(old.chunks);

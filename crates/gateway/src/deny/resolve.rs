@@ -8,14 +8,18 @@
 //! the others back. A link has no such path, and only a person can tell whether its folder is a stranger's copy or an
 //! earlier state of the collection's own. So that is asked.
 //!
+//! A name's targets and what it spares come from one version. In a later one the folder may have grown, be no target, and
+//! so spare all its files. A folder that has only spared files is not denied, as the next bag that is uploaded file by file
+//! passes through the same state. Nor is a chunk of one repeated byte, which says nothing of any record.
+//!
 //! What cannot be read spares nothing, and makes the denial incomplete. Only the steward can read a withdrawn page, and
 //! nobody a purged one, but both can come back. What lies under such a page is taken down too, or was spared. So the denial
 //! takes all chunks that are taken down, and says what that leaves out.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use futures_util::{StreamExt, stream};
-use sectionstore_client::{Error, Link, Reader, Reference, Root, Visitor};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use sectionstore_client::{Error, FolderLink, Link, Reader, Reference, Root, Unread, Visitor};
 use sectionstore_protocol::Address;
 use sectionstore_protocol::names::Head;
 use sectionstore_protocol::notice::{Takedown, Takedowns};
@@ -53,6 +57,10 @@ pub struct Finding {
     has_hidden_page: bool,
     /// What its path leads to in the newest version.
     later_states: Vec<(String, Link)>,
+    /// Its name, and the newest version from which its targets come.
+    newest: Option<(String, Result<Link, Error>)>,
+    /// What its path leads to in the last version that has it.
+    last_states: Vec<Link>,
 }
 
 /// What spares the files and chunks that it reaches.
@@ -119,7 +127,13 @@ impl Resolver {
             found_in: Vec::new(),
             has_hidden_page: false,
             later_states: Vec::new(),
+            newest: None,
+            last_states: Vec::new(),
         };
+        if let (Root::Name(name, _), Some(head)) = (&finding.record.root, head) {
+            let newest = self.reader.version(head.record).await;
+            finding.newest = Some((name.to_string(), newest.map(|it| it.link().clone())));
+        }
         if let Err(cause) = self.find_targets(&mut finding, head).await {
             finding.problems.push(cause.to_string());
         }
@@ -169,6 +183,9 @@ impl Resolver {
         while let Some((start, top, twins)) = found.next().await {
             let is_found = twins.iter().any(|it| it.1.is_ok());
             finding.found_in.extend(top.filter(|_| is_found).map(|top| (start.clone(), top)));
+            if is_found {
+                finding.last_states = twins.iter().filter_map(|it| it.1.clone().ok()).collect();
+            }
             for (_, target) in twins {
                 match target {
                     Ok(link) => _ = finding.denial.targets.insert(link),
@@ -197,13 +214,15 @@ impl Resolver {
     }
 
     /// Finds what lies within the targets, and searches the collections once for what they spare of all `findings`.
-    /// The targets in `list` spare nothing either.
+    /// The targets in `list` spare nothing either. Findings with the same name must be from the same head.
     pub async fn finish(&self, findings: &mut [Finding], list: &Denials, sparing: &Sparing) {
+        let mut blanks = Blanks::new(self.reader.chunk_bytes());
         for finding in &mut *findings {
             let name = finding.record.to_string();
             let tops = finding.denial.targets.iter().map(|link| (name.clone(), link.clone()));
             let tops = Vec::from_iter(tops);
             self.reader.visit(&tops, &mut Within { resolver: self, finding }).await;
+            blanks.remove_from(&mut finding.denial);
         }
         let denials = findings.iter().map(|it| &it.denial);
         let targets = denials.clone().chain(list.all()).flat_map(|it| &it.targets);
@@ -215,8 +234,10 @@ impl Resolver {
             chunks: denials.flat_map(|it| it.chunks.iter().copied()).collect(),
         };
         let mut reached = Reached::new(&sought);
-        for (name, link) in sparing.collections.iter().filter(|_| !sought.chunks.is_empty()) {
-            match link {
+        let heads = HashMap::<_, _>::from_iter(findings.iter().filter_map(|it| it.newest.clone()));
+        let is_sought = !sought.chunks.is_empty() || !sought.links.is_empty();
+        for (name, link) in sparing.collections.iter().filter(|_| is_sought) {
+            match heads.get(name).unwrap_or(link) {
                 Ok(link) => self.reader.visit(&[(name.clone(), link.clone())], &mut reached).await,
                 Err(cause) => reached.unread(name, cause.clone()),
             }
@@ -238,6 +259,7 @@ impl Resolver {
                     own.spare(finding);
                 }
             }
+            self.spare_folders(finding).await;
             let Finding { denial, problems, has_hidden_page, .. } = finding;
             let has_read_it =
                 |old: &Denial| old.is_complete && old.targets.is_superset(&denial.targets);
@@ -251,6 +273,89 @@ impl Resolver {
             }
             denial.is_complete = problems.is_empty();
         }
+    }
+
+    /// Takes the folders out that have no denied file. If no target has one, the record itself stays denied.
+    async fn spare_folders(&self, finding: &mut Finding) {
+        let Finding { record, denial, spared, last_states, problems, .. } = finding;
+        let folders = denial.all_links().filter(|it| !spared.is_empty() || it.bytes() == 0);
+        let folders = Vec::from_iter(folders.filter_map(|link| match link {
+            Link::Folder(folder) => Some(*folder),
+            Link::File(_) => None,
+        }));
+        let judge = |folder| {
+            let denial = &*denial;
+            async move { (folder, self.has_denied_file(folder, denial).await) }
+        };
+        let judged = stream::iter(folders).map(judge).buffer_unordered(VERSIONS_AT_ONCE);
+        let (mut harmless, mut problem) = (HashSet::new(), None);
+        for (folder, has_denied_file) in judged.collect::<Vec<_>>().await {
+            match has_denied_file {
+                Ok(true) => {}
+                Ok(false) => _ = harmless.insert(Link::Folder(folder)),
+                Err(cause) => problem = problem.or(self.problem(&record.to_string(), &cause)),
+            }
+        }
+        // What lies under an unread page is not known to be denied.
+        problems.extend(problem.filter(|_| problems.is_empty()));
+        if !problems.is_empty() {
+            return;
+        }
+        if denial.targets.is_subset(&harmless) {
+            let is_known = last_states.iter().any(|it| denial.targets.contains(it));
+            harmless
+                .retain(|it| !denial.targets.contains(it) || is_known && !last_states.contains(it));
+        }
+        for folder in harmless {
+            denial.chunks.remove(&folder.top()[0]);
+            denial.links.remove(&folder);
+            denial.spared_targets.extend(denial.targets.take(&folder));
+        }
+    }
+
+    async fn has_denied_file(&self, top: FolderLink, denial: &Denial) -> Result<bool, Error> {
+        let (mut left, mut seen) = (vec![top], HashSet::new());
+        while let Some(folder) = left.pop() {
+            let mut entries = self.reader.list(&folder);
+            while let Some(entry) = entries.try_next().await? {
+                let is_denied =
+                    denial.links.contains(&entry.link) || denial.targets.contains(&entry.link);
+                match entry.link {
+                    _ if !is_denied => {}
+                    Link::File(_) => return Ok(true),
+                    Link::Folder(inner) => left.extend(seen.insert(inner).then_some(inner)),
+                }
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// The addresses of chunks of one repeated byte. They are worked out, so that no chunk has to be read.
+struct Blanks {
+    chunk_bytes: u64,
+    lengths: HashSet<u64>,
+    chunks: HashSet<Address>,
+}
+
+impl Blanks {
+    fn new(chunk_bytes: usize) -> Self {
+        Self { chunk_bytes: chunk_bytes as u64, lengths: HashSet::new(), chunks: HashSet::new() }
+    }
+
+    /// A file's last chunk may have any length, so there it knows only silence, black and white.
+    fn remove_from(&mut self, denial: &mut Denial) {
+        for file in denial.all_links().filter(|it| matches!(it, Link::File(_))) {
+            for len in [file.bytes().min(self.chunk_bytes), file.bytes() % self.chunk_bytes] {
+                if self.lengths.insert(len) {
+                    let bytes = (0..=u8::MAX)
+                        .filter(|it| len == self.chunk_bytes || [0, u8::MAX].contains(it));
+                    self.chunks
+                        .extend(bytes.map(|byte| Address::of_chunk(&vec![byte; len as usize])));
+                }
+            }
+        }
+        denial.chunks.retain(|chunk| !self.chunks.contains(chunk));
     }
 }
 
@@ -366,7 +471,7 @@ impl Visitor for Reached<'_> {
 
     fn unread(&mut self, path: &str, cause: Error) {
         // No reader gets into those either.
-        if !matches!(cause, Error::Flawed(..) | Error::TakenDown(_)) {
+        if !matches!(cause.unread(), Unread::Flawed | Unread::TakenDown) {
             self.unread.get_or_insert_with(|| {
                 format!("{path:?} cannot be read ({cause}), so nothing that it shares is spared")
             });

@@ -210,7 +210,7 @@ impl Change {
         let Some(root) = base.map(CollectionVersion::link) else { return Ok(()) };
         // A folder that changes gets a new link, which no denial or notice has.
         let folder = Location { root: root.clone(), path: self.key.parent().to_owned() };
-        match deny.admit(None, &folder, reader).await {
+        match deny.admit(base, &folder, reader).await {
             Ok(_) | Err(Problem::Client(Error::NoSuchPath(_))) => {}
             Err(problem) => return Err(problem.into()),
         }

@@ -367,3 +367,80 @@ async fn a_denied_file_is_refused_although_it_is_cut_differently() {
     site.deny(&[&site.save(&scan).await]).await;
     assert_eq!(site.get(&shifted, &[]).await.status(), 451, "it is served");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_folder_that_grows_during_the_search_spares_none_of_its_own_files() {
+    let site = site_of_box().await;
+    let first = site.publish("box", &site.folder(&[("a/1", "secret")]).await);
+    let resolver = Resolver::new(&site.memory.reader(), site.shared.deny.takedowns());
+    let mut findings = [resolver.find("box/a".parse().unwrap(), Some(first.head())).await];
+    let grown = site.folder(&[("a/1", "secret"), ("a/2", "later")]).await;
+    site.publish("box", &grown);
+    let sparing = Sparing { collections: vec![("box".into(), Ok(grown))], has_own_links: true };
+    let mut list = Denials::default();
+    resolver.finish(&mut findings, &list, &sparing).await;
+    list.add(findings[0].denial.clone());
+    site.shared.deny.set(&list);
+    assert_eq!(site.statuses("/c/box@2/a/", ["1", "2"]).await, [451, 200]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_state_of_a_denied_folder_that_has_only_spared_files_closes_no_later_bag() {
+    let site = site_of_box().await;
+    let uploads = ["a/meta/bagit.txt", "a/scan", "b/meta/bagit.txt", "b/scan", "c/meta/bagit.txt"];
+    let files = uploads.map(|path| (path, if path.ends_with("scan") { path } else { "BagIt" }));
+    for count in 1..=4 {
+        site.publish("box", &site.folder(&files[..count]).await);
+    }
+    let head = site.decided.lock().unwrap().1[&"box".parse().unwrap()].head();
+    let resolver = Resolver::new(&site.memory.reader(), site.shared.deny.takedowns());
+    let collections = vec![("box".into(), Ok(site.link("").await))];
+    let (sparing, mut list) = (Sparing { collections, has_own_links: true }, Denials::default());
+    // As the command does, twice: it enters the targets before it searches.
+    for _ in 0..2 {
+        let mut findings = [resolver.find("box/b".parse().unwrap(), Some(head)).await];
+        let before = list.clone();
+        list.add(findings[0].denial.clone());
+        resolver.finish(&mut findings, &before, &sparing).await;
+        list.add(findings[0].denial.clone());
+        assert!(list.all().len() == 1 && list.all()[0].is_complete);
+    }
+    site.shared.deny.set(&list);
+    site.publish("box", &site.folder(&files).await);
+    let paths = ["c/", "c/meta/bagit.txt", "b/scan", "b/meta/bagit.txt"];
+    assert_eq!(site.statuses("/c/box@5/", paths).await, [200, 200, 451, 451]);
+
+    // A folder that is named stays denied, although all its files are spared.
+    site.deny(&["box/c"]).await;
+    assert_eq!(site.statuses("/c/box@5/", ["c/", "b/scan"]).await, [451, 200]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_denial_closes_no_record_that_shares_only_blank_chunks() {
+    let site = site_of_box().await;
+    let recording = |sound: &str| {
+        [sound.repeat(CHUNK / 2).into(), vec![0x80; CHUNK], vec![0; CHUNK + 7]].concat()
+    };
+    let (denied, other) = (site.save(&recording("ab")).await, recording("cd"));
+    let url = site.save(&other).await;
+    site.deny(&[&denied]).await;
+    assert_eq!(site.statuses("", [&denied, &url]).await, [451, 200]);
+    let tail = format!("bytes={}-", 3 * CHUNK);
+    assert_eq!(site.get(&url, &[("range", &tail)]).await.status(), 206);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_failed_call_makes_a_wrong_denial_complete() {
+    let build = async || {
+        let site = site_of_box().await;
+        let files = [("a/bagit.txt", "BagIt"), ("b/bagit.txt", "BagIt"), ("b/scan", "scan")];
+        site.publish("box", &site.folder(&[("a/scan", "other"), files[0], files[1]]).await);
+        site.publish("box", &site.folder(&[&files[..], &[("a/scan", "other")]].concat()).await);
+        (site.memory.clone(), site)
+    };
+    let deny = async |site: &Site| {
+        let Finding { denial, problems, .. } = site.try_to_deny(&["box/b"], true).await.remove(0);
+        denial.is_complete.then_some(denial).ok_or(problems)
+    };
+    sectionstore_client::testing::fail_each_call(build, deny, async |_| {}).await;
+}

@@ -94,6 +94,13 @@ async fn denied_bytes_get_no_new_key_but_a_correction_that_shares_a_chunk_does()
         answer.map_or_else(|refusal| refusal.status.unwrap().as_u16(), |()| 200)
     };
     assert_eq!([status(&scan).await, status(&corrected).await], [451, 200]);
+
+    // An incomplete denial takes all that is withdrawn, and so may have a bucket's top page.
+    let top = memory.save_folder([]);
+    list.add(Denial { chunks: top.top().iter().copied().collect(), ..Denial::default() });
+    shared.deny.set(&list);
+    let base = memory.save_version("letters", None, &top);
+    assert!(put("new", &corrected, record()).admit(&shared, &reader, Some(&base)).await.is_ok());
 }
 
 #[tokio::test]
