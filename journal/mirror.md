@@ -4,6 +4,8 @@ A mirror works out what each of its folders should hold from the versions alone,
 It believes nothing of a pending path, hashes what lies there, and moves what is wrong to a shelf where a file's name says what its bytes are.
 So there is no log of moves to replay, and a kill at any step is safe for one reason.
 
+[A later change](mirror-keeps.md) has made it independent of the network for what it has.
+
 ## The problem
 
 The README says not to keep the only copy in the network, and nothing kept a second one current. An independent test renamed a folder, withdrew two files and repeated `get`: it kept all of them.

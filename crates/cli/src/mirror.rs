@@ -1,19 +1,24 @@
 //! `get --mirror`.
 
+use std::collections::BTreeSet;
+use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use sectionstore_client::mirror::{Event, LEFT_OUT, Mirror, Options, Subject};
-use sectionstore_client::{Client, CollectionVersion, PATIENCE, Reference, Resolved, Root};
+use sectionstore_client::{Client, CollectionVersion, Error, PATIENCE, Reference, Resolved, Root};
 use sectionstore_protocol::notice::Takedown;
 use serde::Serialize;
 use serde_json::{Value, json};
 
 use crate::access::{Access, raise_alarm};
-use crate::console::{Console, above_progress, count, note};
+use crate::console::{Console, above_progress, confirm, count, note};
 use crate::transfer::{FileLimit, resolve, show_progress};
+
+const GOES_ON: &str =
+    "the mirror is not complete, and the same command goes on once this cause is gone";
 
 #[derive(clap::Args)]
 pub struct MirrorArgs {
@@ -24,7 +29,7 @@ pub struct MirrorArgs {
     /// With --mirror, hash every file again, and mend what is damaged
     #[arg(long, requires = "mirror", conflicts_with = "output")]
     verify: bool,
-    /// With --mirror, delete the withdrawn files in DIR.withdrawn
+    /// With --mirror, delete the files in DIR.withdrawn that an earlier run has named as withdrawn
     #[arg(long, requires = "mirror", conflicts_with = "output")]
     erase_withdrawn: bool,
 }
@@ -60,23 +65,44 @@ impl MirrorArgs {
             event => above_progress(|| named.lock().expect("a panic ends the command").add(event)),
         };
         let update = async |client: &Client| {
-            let Resolved { link, version } = resolve(client, what).await?;
-            raise_alarm(client).await?;
-            // An existing mirror goes on to apply takedowns, whatever has been published.
-            if !self.mirror.exists() {
-                limit.check(&link)?;
-            }
-            let (dir, network) = (self.mirror.clone(), client.network().id());
-            let mirror = tokio::task::spawn_blocking(move || Mirror::open(&dir, network)).await??;
-            let now = client.fresh_takedowns().await?;
-            let taken_down =
-                now.all(Takedown::Withdrawn).chain(now.all(Takedown::Purged)).collect();
-            let subject = version.clone().map_or(Subject::Link(link.clone()), Subject::Collection);
             let reader = client.reader();
+            let open = async || {
+                let (dir, network) = (self.mirror.clone(), client.network().id());
+                let mirror =
+                    tokio::task::spawn_blocking(move || Mirror::open(&dir, network)).await??;
+                let now = client.fresh_takedowns().await?;
+                let taken_down = now.all(Takedown::Withdrawn).chain(now.all(Takedown::Purged));
+                let taken_down = BTreeSet::from_iter(taken_down);
+                mirror.withdraw((&reader, taken_down.clone()), &tell).await.context(GOES_ON)?;
+                anyhow::Ok((mirror, taken_down))
+            };
+            // A mirror follows the takedowns first, whatever has become of the name.
+            let opened = if Mirror::exists(&self.mirror) { Some(open().await?) } else { None };
+            let resolved = resolve(client, what).await;
+            raise_alarm(client).await?;
+            let subject = match (&resolved, &what.root) {
+                (Ok(Resolved { version: Some(it), .. }), _) => Subject::Collection(it.clone()),
+                (Ok(Resolved { link, .. }), _) => Subject::Link(link.clone()),
+                (Err(failure), Root::Name(name, _))
+                    if opened.is_some()
+                        && let Some(cause) = failure.downcast_ref::<Error>() =>
+                {
+                    Subject::Unread(name.clone(), cause.clone())
+                }
+                (Err(_), _) => return Err(resolved.expect_err("it has failed")),
+            };
+            let (mirror, taken_down) = match (opened, &resolved) {
+                (Some(opened), _) => opened,
+                (None, found) => {
+                    found.iter().try_for_each(|it| limit.check(&it.link))?;
+                    open().await?
+                }
+            };
+            if erase_withdrawn {
+                confirm_erasing(&mirror.erasable()?).await?;
+            }
             let updated = mirror.update((&reader, taken_down), &subject, options, &tell).await;
-            let summary = updated.context(
-                "the mirror is not complete, and the same command goes on once this cause is gone",
-            )?;
+            let (summary, Resolved { link, version }) = (updated.context(GOES_ON)?, resolved?);
             Ok((link, version, summary))
         };
         let (link, version, summary) = access.run_patiently(PATIENCE, update).await?;
@@ -113,6 +139,17 @@ impl MirrorArgs {
     }
 }
 
+/// A timer may have named them while nobody looked. Without a terminal, the option itself is the answer.
+async fn confirm_erasing(files: &[PathBuf]) -> Result<()> {
+    if files.is_empty() || !std::io::stdin().is_terminal() {
+        return Ok(());
+    }
+    files.iter().for_each(|path| note(format_args!("withdrawn: {path:?}")));
+    let files = count(files.len(), "file");
+    confirm(false, &format!("this deletes the {files} above, of which there may be no other copy"))
+        .await
+}
+
 #[derive(Serialize)]
 struct Report {
     #[serde(flatten)]
@@ -125,7 +162,7 @@ impl Named {
     fn add(&mut self, event: Event) {
         let mut moved = |key: String, to: PathBuf, is_withdrawn: bool| {
             let why = match is_withdrawn {
-                true => "is withdrawn",
+                true => "is withdrawn. This may be its last copy",
                 false => "is damaged, in a withdrawn folder, or in no version that can be read",
             };
             note(format_args!("moved {key:?} to {to:?}, as it {why}"));
@@ -149,9 +186,13 @@ impl Named {
             }
             Event::NotErased(path) => {
                 note(format_args!(
-                    "kept {path:?}, as its bytes are not withdrawn: you may delete it"
+                    "kept {path:?}, as its bytes are not withdrawn. This may be their last copy"
                 ));
             }
+            Event::NotErasedYet(path) => note(format_args!(
+                "kept {path:?}, as no earlier run has named it: check that the archive has \
+                 withdrawn it and needs no copy, and then run this again"
+            )),
             Event::Advanced(_) => {}
         }
     }

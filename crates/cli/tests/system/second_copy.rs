@@ -1,11 +1,13 @@
 //! The guide to `get --mirror`, and a mirror on difficult disks.
 
+use std::process::Command;
+
 use anyhow::Result;
-use sectionstore_lab::Network;
+use sectionstore_lab::{Network, wait_for};
 
 use crate::BINARY;
 use crate::guide::Guide;
-use crate::shell::Shell;
+use crate::shell::{Shell, printed};
 
 #[test]
 fn the_mirrors_guide_works_and_so_do_its_systemd_units() -> Result<()> {
@@ -38,6 +40,44 @@ fn the_mirrors_guide_works_and_so_do_its_systemd_units() -> Result<()> {
     ))?;
     assert_eq!(said, "");
     Ok(())
+}
+
+#[test]
+fn a_mirror_of_the_last_release_goes_on_without_fetching_its_files_again() -> Result<()> {
+    let network = Network::start(BINARY, "--nodes 5 --elders 4 --gateways 0")?;
+    let (shell, steward) = (Shell::of(&network), network.dir().join("steward"));
+    let mut build =
+        Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/upgrade/build"));
+    build.arg("0da80a8d");
+    let old = printed(build)?;
+    let put = "sectionstore put box --into sample --yes --no-wait";
+    shell.script(&format!(
+        "mkdir -p box/in; for n in 1 2 closed; do echo scan $n > box/in/$n; done; {put}
+         echo corrected > box/in/1; {put}
+         '{old}/sectionstore' get sample --mirror m
+         sectionstore steward withdraw sample/in/closed --yes --dir {}",
+        steward.display()
+    ))?;
+    wait_for("the withdrawal", || {
+        shell.script(&format!(
+            "'{old}/sectionstore' get sample --mirror m; test ! -e m/sample/in/closed"
+        ))
+    })?;
+    let identities = "find m/sample* -type f -printf '%p %i %T@\\n' | sort";
+    let before = shell.script(identities)?;
+    assert_eq!(shell.json("get sample --mirror m")?["placed"], 0);
+    assert_eq!(shell.script(identities)?, before);
+
+    shell.script("sectionstore mv sample/in/2 sample/2 --yes --no-wait")?;
+    let erase = "get sample --mirror m --erase-withdrawn";
+    let [first, second] = [shell.json(erase)?, shell.json(erase)?];
+    assert!(first["placed"] == 2 && first["erased"][0].is_null(), "{first}");
+    assert!(second["erased"][0].is_string(), "{second}");
+    shell
+        .script(
+            "cd m; sha256sum -c SHA256SUMS; cmp sample/2 sample@3/in/2; grep scan sample@2/in/1",
+        )
+        .map(drop)
 }
 
 /// A file system at `disk`.
@@ -77,6 +117,34 @@ fn a_mirror_goes_on_after_its_disk_was_full() -> Result<()> {
          cd disk/m; sha256sum -c SHA256SUMS"
     ))?;
     Ok(())
+}
+
+#[test]
+fn a_mirror_whose_disk_is_full_still_follows_withdrawals() -> Result<()> {
+    let network = Network::start(BINARY, "--nodes 5 --elders 4 --gateways 0")?;
+    let (shell, steward) = (Shell::of(&network), network.dir().join("steward"));
+    shell.script(
+        "mkdir box disk; echo 1 > box/first; echo 2 > box/second; sectionstore put box --into sample --yes
+         mount -t tmpfs -o size=16m none disk",
+    )?;
+    let _disk = Mounted(&shell);
+    let run = "sectionstore get sample --mirror disk/m";
+    shell.script(run)?;
+    let fills = [
+        "cat /dev/zero > disk/other || true".to_owned(),
+        format!(
+            "rm disk/other; head -c 20000000 /dev/urandom > film
+             sectionstore put film --into sample/ --yes; ! {run}"
+        ),
+    ];
+    for (fill, name) in fills.iter().zip(["first", "second"]) {
+        shell.script(fill)?;
+        shell.run(&format!("steward withdraw sample/{name} --yes --dir {}", steward.display()))?;
+        wait_for("the withdrawal", || {
+            shell.script(&format!("{run} || true; test ! -e disk/m/sample/{name}"))
+        })?;
+    }
+    shell.script("cd disk/m; sha256sum -c SHA256SUMS").map(drop)
 }
 
 #[test]

@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, FileType};
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -31,14 +31,15 @@ const DIGITS: usize = 24;
 const LONGEST_PATH: usize = 1024;
 /// What a disk says of a sector that it cannot read.
 const EIO: i32 = 5;
+/// Room that is held back, so that a run on a full disk can still note a withdrawal and move its files.
+const RESERVE: (&str, usize) = ("reserve", 2 << 20);
 
 pub(super) struct Disk {
     dir: PathBuf,
     pub shelf: PathBuf,
     _lock: Locked,
-    /// So many more steps are made, and then all fail.
     #[cfg(test)]
-    pub steps_left: std::sync::atomic::AtomicI64,
+    pub faults: std::sync::Mutex<super::tests::Faults>,
 }
 
 /// What a file on the disk has been found to be.
@@ -46,6 +47,13 @@ pub(super) struct Hashed {
     pub link: FileLink,
     pub sum: [u8; 32],
     pub chunks: BTreeSet<Address>,
+    pub modified: u128,
+}
+
+/// In nanoseconds since 1970, or 0 if the disk does not say.
+pub(super) fn modified(file: &fs::Metadata) -> u128 {
+    let time = file.modified().ok().and_then(|it| it.duration_since(SystemTime::UNIX_EPOCH).ok());
+    time.unwrap_or_default().as_nanos()
 }
 
 impl Hashed {
@@ -55,7 +63,8 @@ impl Hashed {
         if uncached {
             sectionstore_os::drop_cache(&file);
         }
-        let most = file.metadata().map_err(Error::at(path))?.len().min(shape.chunk_bytes as u64);
+        let facts = file.metadata().map_err(Error::at(path))?;
+        let (most, modified) = (facts.len().min(shape.chunk_bytes as u64), modified(&facts));
         let (mut builder, mut sum, mut chunks) =
             (Builder::new(shape), Sha256::new(), BTreeSet::new());
         let mut note =
@@ -70,7 +79,8 @@ impl Hashed {
             }
             builder.push(chunk.into(), &mut note)?;
         }
-        Ok(Some(Self { link: builder.finish(&mut note)?, sum: sum.finalize().into(), chunks }))
+        let link = builder.finish(&mut note)?;
+        Ok(Some(Self { link, sum: sum.finalize().into(), chunks, modified }))
     }
 
     /// One of its chunks that is among these.
@@ -119,21 +129,43 @@ impl Disk {
             Err(error) => Err(error),
         }
         .map_err(Error::at(&dir))?;
-        Ok(Self {
+        let disk = Self {
             dir,
             shelf,
             _lock,
             #[cfg(test)]
-            steps_left: i64::MAX.into(),
-        })
+            faults: Default::default(),
+        };
+        disk.mind_reserve().map(|()| disk)
+    }
+
+    /// Uses the reserve if the disk is nearly full, and makes it if there is room to spare.
+    fn mind_reserve(&self) -> Result<(), Error> {
+        let (path, bytes) = (self.notes().join(RESERVE.0), RESERVE.1 as u64);
+        let space = sectionstore_os::space(&self.dir).map_err(Error::at(&self.dir))?;
+        let is_full = match space.free {
+            _ if space.total == 0 => false,
+            free if free < bytes => true,
+            free if free < 2 * bytes || path.metadata().is_ok_and(|it| it.len() == bytes) => false,
+            // A quota does not show in the free space.
+            _ => fs::write(&path, vec![0; RESERVE.1]).is_err(),
+        };
+        if is_full { self.make_room() } else { Ok(()) }
+    }
+
+    /// Gives up the reserve, and all that is incoming.
+    pub fn make_room(&self) -> Result<(), Error> {
+        #[cfg(test)]
+        crate::sync::lock(&self.faults).make_room();
+        let reserve = self.notes().join(RESERVE.0);
+        durable::remove(&reserve).map_err(Error::at(&reserve))?;
+        self.tidy_incoming(&[]).and_then(|()| sync([self.notes().join("incoming")].into()))
     }
 
     /// Comes before each change, so that a test can stop a run at any.
     pub fn step(&self) -> Result<(), Error> {
         #[cfg(test)]
-        if self.steps_left.fetch_sub(1, std::sync::atomic::Ordering::Relaxed) <= 0 {
-            return Err(Error::Closed);
-        }
+        crate::sync::lock(&self.faults).step()?;
         Ok(())
     }
 
@@ -144,6 +176,12 @@ impl Disk {
     /// For a message. What no version has may have any name.
     pub fn key_of(&self, path: &Path) -> String {
         path.strip_prefix(&self.dir).unwrap_or(path).to_string_lossy().into()
+    }
+
+    /// The key that the file at `path` in `slot` had, or its end if that has been cut.
+    pub fn key_on_shelf(&self, slot: &str, path: &Path) -> String {
+        let names = path.strip_prefix(self.shelf.join(slot)).unwrap_or(path).iter();
+        Vec::from_iter(names.map(OsStr::to_string_lossy)).join("/")
     }
 
     pub fn notes(&self) -> PathBuf {
@@ -175,12 +213,16 @@ impl Disk {
         Ok(())
     }
 
-    /// Gives `to` the bytes at the key `twin`, with no more room if the disk has hard links. Says whether `to` then
+    /// Gives `to` the bytes of the file at `from`, with no more room if the disk has hard links. Says whether `to` then
     /// exists, durably. The caller verifies it.
-    pub fn lend(&self, twin: &str, to: &Path) -> bool {
-        let from = self.path(twin);
+    pub fn lend(&self, from: &Path, to: &Path) -> bool {
         if !to.exists() && from.symlink_metadata().is_ok_and(|it| it.is_file()) {
-            fs::hard_link(&from, to).or_else(|_| fs::copy(&from, to).map(drop)).ok();
+            #[cfg(test)]
+            if crate::sync::lock(&self.faults).has_no_links {
+                return fs::copy(from, to).is_ok();
+            }
+            // If both fail, the file is fetched.
+            fs::hard_link(from, to).or_else(|_| fs::copy(from, to).map(drop)).ok();
         }
         File::open(to).and_then(|file| where_possible(file.sync_data())).is_ok()
     }
@@ -204,9 +246,14 @@ impl Disk {
         self.step().and_then(|()| fs::remove_dir(path).map_err(Error::at(path)))
     }
 
-    /// Moves a file that is incoming or on the shelf to `key`.
-    pub fn place(&self, from: &Path, key: &str) -> Result<(), Error> {
+    /// Moves `file` to `key`. It gets a new time, by which programs that copy or serve the mirror notice new bytes.
+    pub fn place(&self, from: &Path, key: &str, file: &mut Hashed) -> Result<(), Error> {
         self.step().and(self.ensure_free(key))?;
+        let touch = || {
+            let opened = File::options().read(true).write(cfg!(windows)).open(from)?;
+            where_possible(opened.set_modified(SystemTime::now())).and(opened.metadata())
+        };
+        file.modified = modified(&touch().map_err(Error::at(from))?);
         fs::rename(from, self.path(key)).map_err(Error::at(&self.path(key)))?;
         self.drop_slot(from)
     }
@@ -231,40 +278,41 @@ impl Disk {
         self.step()?;
         fs::create_dir_all(sectionstore_os::folder_of(&to)).map_err(Error::at(&to))?;
         // A rename does nothing if the two are links to one file.
-        fs::remove_file(&to).ok();
+        match fs::remove_file(&to) {
+            Err(cause) if cause.kind() == ErrorKind::NotFound => {}
+            removed => removed.map_err(Error::at(&to))?,
+        }
         self.step()?;
         fs::rename(path, &to).map_err(Error::at(path)).map(|()| to)
     }
 
-    /// The names of the slots, by their first halves.
-    pub fn slots(&self) -> Result<Slots, Error> {
-        let mut slots = HashMap::<_, Vec<_>>::new();
-        for name in list(&self.shelf)?.into_keys().filter_map(|name| name.into_string().ok()) {
-            if let Some((content, place)) = name.split_once('-')
-                && [content, place].map(str::len) == [DIGITS; 2]
-            {
-                slots.entry(content.to_owned()).or_default().push(name);
-            }
-        }
-        Ok(Slots(slots))
+    /// The names of the slots.
+    pub fn slots(&self) -> Result<BTreeSet<String>, Error> {
+        let names = list(&self.shelf)?.into_keys().filter_map(|name| name.into_string().ok());
+        let is_slot = |name: &String| name.split('-').map(str::len).eq([DIGITS; 2]);
+        Ok(names.filter(is_slot).collect())
     }
 
     /// What is in `slot`. One that a kill has left empty is removed.
-    pub fn on_shelf(&self, slot: &str) -> Option<PathBuf> {
+    pub fn on_shelf(&self, slot: &str) -> Result<Option<PathBuf>, Error> {
         let (mut folders, mut files, mut next) = (vec![self.shelf.join(slot)], Vec::new(), 0);
+        if !folders[0].try_exists().map_err(Error::at(&folders[0]))? {
+            return Ok(None);
+        }
         while let Some(folder) = folders.get(next).cloned() {
-            for (name, kind) in list(&folder).ok()? {
+            for (name, kind) in list(&folder)? {
                 if kind.is_dir() { &mut folders } else { &mut files }.push(folder.join(name));
             }
             next += 1;
         }
         if files.is_empty() {
+            // One that stays does no harm.
             folders.iter().rev().for_each(|folder| _ = fs::remove_dir(folder));
         }
         // A desktop that shows the shelf may have added files.
-        files
-            .into_iter()
-            .min_by_key(|it| it.file_name().and_then(OsStr::to_str).is_some_and(is_litter))
+        let is_litter =
+            |it: &PathBuf| it.file_name().and_then(OsStr::to_str).is_some_and(is_litter);
+        Ok(files.into_iter().min_by_key(is_litter))
     }
 
     /// Deletes a file on the shelf.
@@ -278,9 +326,21 @@ impl Disk {
         let is_in_slot = |it: &&Path| it.starts_with(&self.shelf) && *it != self.shelf;
         for folder in path.ancestors().skip(1).take_while(is_in_slot) {
             self.step()?;
+            // A desktop may have added files.
             fs::remove_dir(folder).ok();
         }
         Ok(())
+    }
+
+    /// Adds `text` to the list called `name`, which takes little room.
+    pub fn append(&self, name: &str, text: &str) -> Result<(), Error> {
+        self.step()?;
+        let path = self.path(name);
+        let mut file =
+            File::options().append(true).create(true).open(&path).map_err(Error::at(&path))?;
+        let written =
+            file.write_all(text.as_bytes()).and_then(|()| where_possible(file.sync_data()));
+        written.map_err(Error::at(&path))
     }
 
     /// Replaces the list called `name` with what `write` writes.
@@ -320,23 +380,9 @@ fn ensure_keeps_names(folder: &Path) -> io::Result<()> {
     is_kept.then_some(()).ok_or_else(|| io::Error::other(why))
 }
 
-/// The slots on the shelf, by what they should hold.
-pub(super) struct Slots(HashMap<String, Vec<String>>);
-
-impl Slots {
-    /// Takes those out that should hold `link`, until `look` finds something in one.
-    pub fn claim<T>(
-        &mut self,
-        link: &FileLink,
-        look: impl FnMut(String) -> Option<T>,
-    ) -> Option<T> {
-        let slots = self.0.get_mut(&format!("{:.DIGITS$}", content(link)))?;
-        std::iter::from_fn(|| slots.pop()).find_map(look)
-    }
-
-    pub fn all(self) -> impl Iterator<Item = String> {
-        self.0.into_values().flatten()
-    }
+/// The first half of the names of the slots that should hold `link`.
+pub(super) fn start_of_slots(link: &FileLink) -> String {
+    format!("{:.DIGITS$}", content(link))
 }
 
 /// The names that a folder really has. A disk that ignores case answers to others too.

@@ -2,7 +2,7 @@
 //!
 //! It has a *row* for each key that should hold something. The disk is right at every key that is not pending.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -12,15 +12,21 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::checked::Checked;
-use super::disk::Hashed;
+use super::disk::{Hashed, modified};
+use super::layout::{Gaps, Stock};
 use super::lists::SUMS;
-use super::plan::{Item, Plan, Planned, Top, Versions};
+use super::plan::{Item, Plan, Planned, Top};
+use super::versions::Versions;
 use super::{above, refusal};
-use crate::{Error, FileLink, Link};
+use crate::{Error, FileLink};
 
 const CACHE_BYTES: usize = 256 << 20;
 /// Set until the lists say what the index says.
 const STALE_LISTS: &str = "stale lists";
+/// Set until a new index has learnt what the mirror had before it.
+const NEW: &str = "new";
+/// An earlier release's index lacks this. It may count a chunk as taken down, and yet have a file with that chunk.
+const FOLLOWED: &str = "takedowns followed";
 
 pub(super) type Result<T> = std::result::Result<T, redb::Error>;
 
@@ -35,7 +41,8 @@ pub(super) struct Row {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Shelved {
     pub key: String,
-    pub link: Option<FileLink>,
+    /// Only an earlier release has stored one.
+    link: Option<FileLink>,
     pub is_taken_down: bool,
 }
 
@@ -51,14 +58,21 @@ type ByChunk<'t> = Table<'t, ([u8; 32], &'static str), ()>;
 pub(super) struct Tables<'t> {
     flags: Set<'t>,
     versions: Map<'t>,
+    gaps: Map<'t>,
     tops: Map<'t>,
     rows: Map<'t>,
+    /// When each file was last modified, as the disk said when it was hashed or placed.
+    times: Table<'t, &'static str, u128>,
     pending: Set<'t>,
     withdrawn: Set<'t>,
     /// By their paths on the shelf.
     shelved: Map<'t>,
+    /// The slots that have been named as withdrawn, or are about to be, each with the chunk that is taken down.
+    withdrawn_slots: Table<'t, &'static str, [u8; 32]>,
     /// The chunks that were taken down when the rows and tops were last judged.
     taken_down: Table<'t, [u8; 32], ()>,
+    /// Those that a run has found taken down since. Only some of what depends on them has been judged.
+    refused: Table<'t, [u8; 32], ()>,
     /// Which keys, and which tops' plans, depend on whether a chunk is taken down. Some may no longer do so.
     files_of: ByChunk<'t>,
     tops_of: ByChunk<'t>,
@@ -76,10 +90,13 @@ impl Index {
             Ok(Self { database: database.map_err(|it| failure(at, it.into()))?, path: at.into() })
         };
         if !path.exists() || fs::metadata(&path).is_ok_and(|it| it.len() == 0) {
-            fs::remove_file(&draft).ok();
-            open(&draft)?.change(|_| Ok(()))?;
-            // The new index may never learn all that a deleted one knew.
-            fs::rename(notes.with_file_name(SUMS), notes.join(SUMS)).ok();
+            sectionstore_os::durable::remove(&draft).map_err(Error::at(&draft))?;
+            open(&draft)?.change(|tables| tables.set(NEW))?;
+            // The new index learns from it what a deleted one knew.
+            match fs::rename(notes.with_file_name(SUMS), notes.join(SUMS)) {
+                Err(cause) if cause.kind() == io::ErrorKind::NotFound => {}
+                moved => moved.map_err(Error::at(notes))?,
+            }
             sectionstore_os::rename(&draft, &path).map_err(Error::at(&path))?;
         }
         open(&path)
@@ -146,6 +163,10 @@ fn keys(set: &Set) -> Result<Vec<String>> {
     set.iter()?.map(|pair| Ok(pair?.0.value().to_owned())).collect()
 }
 
+fn chunks(table: &Table<[u8; 32], ()>) -> Result<BTreeSet<Address>> {
+    table.iter()?.map(|pair| Ok(Address(pair?.0.value()))).collect()
+}
+
 /// Removes and gives what `table` has for `chunk`.
 fn take(table: &mut ByChunk, chunk: [u8; 32]) -> Result<Vec<String>> {
     // A key begins with a name or a link, which are ASCII.
@@ -165,6 +186,10 @@ impl<'t> Tables<'t> {
         Ok(Self {
             flags: transaction.open_table(TableDefinition::new("flags"))?,
             versions: transaction.open_table(TableDefinition::new("versions"))?,
+            gaps: transaction.open_table(TableDefinition::new("gaps"))?,
+            times: transaction.open_table(TableDefinition::new("times"))?,
+            refused: transaction.open_table(TableDefinition::new("refused"))?,
+            withdrawn_slots: transaction.open_table(TableDefinition::new("withdrawn slots"))?,
             tops: transaction.open_table(TableDefinition::new("tops"))?,
             rows: transaction.open_table(TableDefinition::new("rows"))?,
             pending: transaction.open_table(TableDefinition::new("pending"))?,
@@ -192,59 +217,103 @@ impl<'t> Tables<'t> {
         Ok(self.flags.remove(STALE_LISTS).map(drop)?)
     }
 
-    pub fn versions(&self, name: &str) -> Result<Versions> {
-        Ok(get(&self.versions, name)?.unwrap_or_default())
+    pub fn is_new(&self) -> Result<bool> {
+        Ok(self.flags.get(NEW)?.is_some())
+    }
+
+    pub fn note_restored(&mut self) -> Result<()> {
+        Ok(self.flags.remove(NEW).map(drop)?)
     }
 
     pub fn all_versions(&self) -> Result<Vec<(String, Versions)>> {
         all(&self.versions)
     }
 
-    pub fn set_versions(&mut self, name: &str, versions: &Versions) -> Result<()> {
-        put(&mut self.versions, name, versions).and(self.set(STALE_LISTS))
+    pub fn all_gaps(&self) -> Result<Vec<(String, Gaps)>> {
+        all(&self.gaps)
     }
 
-    pub fn top(&self, name: &str) -> Result<Option<Top>> {
-        get(&self.tops, name)
+    /// A link has no `versions`.
+    pub fn set_versions(
+        &mut self,
+        name: &str,
+        versions: Option<&Versions>,
+        gaps: &Gaps,
+    ) -> Result<()> {
+        versions.map_or(Ok(()), |it| put(&mut self.versions, name, it))?;
+        put(&mut self.gaps, name, gaps).and(self.set(STALE_LISTS))
     }
 
     pub fn tops(&self) -> Result<Vec<(String, Top)>> {
-        all(&self.tops)
+        let current = |(name, top): (String, Top)| match top.planned {
+            Planned::For(link) => (name, Top { link, later: None, planned: Planned::Done, ..top }),
+            _ => (name, top),
+        };
+        Ok(all(&self.tops)?.into_iter().map(current).collect())
     }
 
-    /// Says that the top `name` is to hold what `link` has and `later` has not.
-    pub fn aim(&mut self, name: &str, link: Link, later: Option<Link>) -> Result<()> {
-        let top = Top::aimed(self.top(name)?, link, later);
-        if top.planned != Planned::Done {
-            put(&mut self.tops, name, &top).and(self.set(STALE_LISTS))?;
+    pub fn set_top(&mut self, name: &str, top: &Top) -> Result<()> {
+        put(&mut self.tops, name, top)
+    }
+
+    /// That of each name, and each mirrored link.
+    pub fn stocks(&self) -> Result<BTreeMap<String, Stock>> {
+        let mut stocks = BTreeMap::<_, Stock>::new();
+        for (name, versions) in self.all_versions()? {
+            stocks.entry(name).or_default().versions = Some(versions);
         }
-        Ok(())
+        for (name, gaps) in self.all_gaps()? {
+            stocks.entry(name).or_default().gaps = gaps;
+        }
+        for (key, top) in self.tops()? {
+            let stock = stocks.entry(key.split('@').next().unwrap_or(&key).into()).or_default();
+            let (first, end) = (format!("{key}/"), format!("{key}0"));
+            let is_closed = self.row(&key)?.is_some_and(|row| row.item == Item::ClosedFolder);
+            if top.planned == Planned::Done && !is_closed
+                || self.rows.range(&*first..&*end)?.next().is_some()
+            {
+                stock.held.extend(top.source().cloned());
+            }
+            stock.tops.insert(key, top);
+        }
+        Ok(stocks)
     }
 
-    /// Makes the rows what a top's plan says.
-    pub fn adopt(&mut self, (name, mut top, plan): (String, Top, Plan)) -> Result<()> {
+    /// Makes the rows what the plan of the top `name` says. With no `top`, that is gone.
+    pub fn adopt(&mut self, name: &str, top: Option<Top>, plan: Plan) -> Result<()> {
         for root in &plan.replaced {
-            for key in self.keys_from(root)?.into_iter().filter(|key| plan.drops(key)) {
-                self.rows.remove(&*key)?;
-                self.withdrawn.remove(&*key)?;
-                self.mark(&key)?;
+            for key in self.keys_from(root)?.iter().filter(|key| !plan.items.contains_key(*key)) {
+                self.rows.remove(&**key)?;
+                self.times.remove(&**key)?;
+                self.withdrawn.remove(&**key)?;
+                self.mark(key)?;
             }
         }
-        top.planned = if plan.unread.is_empty() { Planned::Done } else { Planned::Not };
         for (key, item) in plan.items {
             if self.row(&key)?.is_none_or(|row| row.item != item) {
-                put(&mut self.rows, &key, &Row { item, sum: None })?;
-                self.withdrawn.remove(&*key)?;
-                self.mark(&key)?;
+                self.set_item(&key, item)?;
             }
         }
         for page in plan.pages {
-            self.tops_of.insert((page.0, &*name), ())?;
+            self.tops_of.insert((page.0, name), ())?;
         }
-        for page in plan.refused {
-            self.taken_down.insert(page.0, ())?;
+        plan.refused.into_iter().try_for_each(|page| self.note_refused(page))?;
+        match top {
+            Some(top) => self.set_top(name, &top)?,
+            None => drop(self.tops.remove(name)?),
         }
-        put(&mut self.tops, &name, &top).and(self.mark(&name))
+        self.mark(name)
+    }
+
+    pub fn set_item(&mut self, key: &str, item: Item) -> Result<()> {
+        put(&mut self.rows, key, &Row { item, sum: None })?;
+        self.withdrawn.remove(key)?;
+        self.mark(key)
+    }
+
+    /// In the order of their keys.
+    pub fn items(&self) -> Result<Vec<(String, Item)>> {
+        Ok(all::<Row>(&self.rows)?.into_iter().map(|(key, row)| (key, row.item)).collect())
     }
 
     pub fn row(&self, key: &str) -> Result<Option<Row>> {
@@ -266,10 +335,10 @@ impl<'t> Tables<'t> {
     }
 
     /// Makes the folders pending that are the way to a pending key, or are in a top that is to be swept. Gives those
-    /// tops. One without a whole plan has to wait.
+    /// tops.
     pub fn mark_folders(&mut self) -> Result<BTreeSet<String>> {
         let mut tops = self.tops()?;
-        tops.retain(|(_, top)| top.planned == Planned::Done && !top.is_swept);
+        tops.retain(|(_, top)| !top.is_swept);
         let mut folders = BTreeSet::new();
         for (name, _) in &tops {
             for key in self.keys_from(name)? {
@@ -303,41 +372,85 @@ impl<'t> Tables<'t> {
             self.pending.insert(pair?.0.value(), ())?;
         }
         for (name, top) in self.tops()? {
-            let is_planned = top.planned == Planned::Done;
-            put(&mut self.tops, &name, &Top { is_swept: false, ..top })?;
-            // A top that has no plan yet may have the files of a deleted index.
-            if is_planned {
-                self.mark(&name)?;
-            }
+            self.set_top(&name, &Top { is_swept: false, ..top })?;
+            self.mark(&name)?;
         }
         Ok(())
     }
 
     pub fn note_swept(&mut self) -> Result<()> {
         for (name, top) in self.tops()? {
-            if top.planned == Planned::Done && !top.is_swept {
+            if !top.is_swept {
                 put(&mut self.tops, &name, &Top { is_swept: true, ..top })?;
             }
         }
         Ok(())
     }
 
-    /// Marks all that depends on a chunk which has been taken down or given back.
-    pub fn follow_takedowns(&mut self, now: &BTreeSet<Address>) -> Result<()> {
-        let before = self.taken_down.iter()?.map(|pair| Ok(Address(pair?.0.value())));
-        let before = before.collect::<Result<BTreeSet<_>>>()?;
-        for chunk in before.symmetric_difference(now) {
-            if self.taken_down.remove(chunk.0)?.is_none() {
-                self.taken_down.insert(chunk.0, ())?;
-            }
-            take(&mut self.files_of, chunk.0)?.iter().try_for_each(|key| self.mark(key))?;
-            for name in take(&mut self.tops_of, chunk.0)? {
-                if let Some(top) = self.top(&name)? {
-                    put(&mut self.tops, &name, &Top { planned: Planned::Not, ..top })?;
+    /// Marks the keys at which `look` finds something else than a run has left. It gives what is at a key.
+    pub fn doubt_changed(&mut self, look: impl Fn(&str) -> Option<fs::Metadata>) -> Result<()> {
+        let mut changed = Vec::new();
+        for pair in self.rows.iter()? {
+            let (key, row) = pair?;
+            let (key, row) = (key.value(), decode::<Row>(row.value())?);
+            let is_same = match (row.item, row.sum) {
+                _ if self.pending.get(key)?.is_some() => true,
+                (Item::File(_), None) => true,
+                (Item::Folder | Item::ClosedFolder, _) => look(key).is_some_and(|it| it.is_dir()),
+                (Item::File(link), Some(_)) => {
+                    let file = look(key).filter(|it| it.is_file() && it.len() == link.bytes);
+                    let noted = self.times.get(key)?.map(|it| it.value());
+                    match (file.as_ref().map(modified), noted) {
+                        // An earlier release has noted none.
+                        (Some(time), None) => self.times.insert(key, time).map(|_| true)?,
+                        (time, noted) => time.is_some() && time == noted,
+                    }
                 }
-            }
+            };
+            changed.extend((!is_same).then(|| key.to_owned()));
+        }
+        changed.iter().try_for_each(|key| self.mark(key))
+    }
+
+    /// The chunks that runs have found taken down since the takedowns were last followed.
+    pub fn refused(&self) -> Result<BTreeSet<Address>> {
+        chunks(&self.refused)
+    }
+
+    fn note_refused(&mut self, chunk: Address) -> Result<()> {
+        if self.taken_down.get(chunk.0)?.is_none() {
+            self.refused.insert(chunk.0, ())?;
         }
         Ok(())
+    }
+
+    /// Marks all that depends on a chunk which has been taken down or given back.
+    pub fn follow_takedowns(&mut self, now: &BTreeSet<Address>) -> Result<()> {
+        let (before, mut changed) = (chunks(&self.taken_down)?, self.refused()?);
+        changed.extend(before.symmetric_difference(now));
+        if self.flags.get(FOLLOWED)?.is_none() {
+            changed.extend(now);
+        }
+        if changed.is_empty() {
+            return self.set(FOLLOWED);
+        }
+        let mut tops = BTreeSet::new();
+        for chunk in changed {
+            self.refused.remove(chunk.0)?;
+            match now.contains(&chunk) {
+                true => self.taken_down.insert(chunk.0, ()).map(drop)?,
+                false => self.taken_down.remove(chunk.0).map(drop)?,
+            }
+            take(&mut self.files_of, chunk.0)?.iter().try_for_each(|key| self.mark(key))?;
+            tops.extend(take(&mut self.tops_of, chunk.0)?);
+        }
+        for (name, top) in self.tops()? {
+            if tops.contains(&name) && top.planned == Planned::Done {
+                self.set_top(&name, &Top { planned: Planned::Partly, ..top })?;
+            }
+        }
+        self.withdrawn_slots.retain(|_, chunk| now.contains(&Address(chunk)))?;
+        self.set(FOLLOWED)
     }
 
     /// Notes that the disk is right at `key`. Says whether it has not been known to be withdrawn, and is.
@@ -350,7 +463,9 @@ impl<'t> Tables<'t> {
         })
     }
 
-    pub fn settle_file(&mut self, key: &str, Hashed { link, sum, chunks }: Hashed) -> Result<()> {
+    pub fn settle_file(&mut self, key: &str, file: Hashed) -> Result<()> {
+        let Hashed { link, sum, chunks, modified } = file;
+        self.times.insert(key, modified)?;
         for chunk in chunks {
             self.files_of.insert((chunk.0, key), ())?;
         }
@@ -362,7 +477,7 @@ impl<'t> Tables<'t> {
     /// The same for a file that is left out because of `chunk`. That may have been taken down since the run began.
     pub fn settle_withdrawn(&mut self, key: &str, chunk: Address) -> Result<bool> {
         self.files_of.insert((chunk.0, key), ())?;
-        self.taken_down.insert(chunk.0, ())?;
+        self.note_refused(chunk)?;
         if let Some(row) = self.row(key)? {
             put(&mut self.rows, key, &Row { sum: None, ..row })?;
         }
@@ -383,7 +498,8 @@ impl<'t> Tables<'t> {
     }
 
     pub fn count_withdrawn(&self) -> Result<u64> {
-        Ok(self.withdrawn.len()?)
+        let versions = self.all_gaps()?.into_iter().flat_map(|(_, it)| it.absent.into_values());
+        Ok(self.withdrawn.len()? + versions.filter(|is_withdrawn| *is_withdrawn).count() as u64)
     }
 
     /// Gives `each` the files that are on the disk, with their SHA-256.
@@ -404,8 +520,22 @@ impl<'t> Tables<'t> {
         all(&self.shelved)
     }
 
-    pub fn note_shelved(&mut self, slot: &str, shelved: &Shelved) -> Result<()> {
-        put(&mut self.shelved, slot, shelved)
+    /// With the `chunk` of it that is taken down, if any.
+    pub fn note_shelved(&mut self, slot: &str, key: &str, chunk: Option<Address>) -> Result<()> {
+        match chunk {
+            Some(chunk) => self.withdrawn_slots.insert(slot, chunk.0).map(drop)?,
+            None => self.withdrawn_slots.remove(slot).map(drop)?,
+        }
+        let shelved = Shelved { key: key.into(), link: None, is_taken_down: chunk.is_some() };
+        put(&mut self.shelved, slot, &shelved)
+    }
+
+    /// The slots that a run has named as withdrawn, for a takedown that has stood since.
+    pub fn named_as_withdrawn(&self) -> Result<BTreeSet<String>> {
+        let slots = self.withdrawn_slots.iter()?.map(|pair| Ok(pair?.0.value().to_owned()));
+        let mut slots = slots.collect::<Result<BTreeSet<_>>>()?;
+        self.shelved()?.iter().for_each(|(slot, _)| _ = slots.remove(slot));
+        Ok(slots)
     }
 
     pub fn forget_shelved(&mut self, slot: &str) -> Result<()> {

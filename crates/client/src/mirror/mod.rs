@@ -5,10 +5,15 @@
 //!
 //! | module | what it does |
 //! |---|---|
-//! | `plan` | works out from the network what each top should hold, and touches no disk |
+//! | `versions` | learns a name's versions |
+//! | `layout` | chooses those that get a top, and sees to it that no file loses its place |
+//! | `plan` | works out what one top should hold, and touches no disk |
+//! | `pages` | gives it the folders' pages, from the mirror's own rows if the network cannot |
 //! | `index` | remembers that, and which keys are *pending* |
 //! | `checked` | is the index's file, and notices rot in it |
+//! | `restore` | fills a new index from the lists and files |
 //! | `settle` | makes the disk right at the pending keys |
+//! | `shelf` | names what has been moved out, and erases it |
 //! | `disk` | has the mark, the lock and the shelf, and makes every move |
 //! | `lists` | writes the checksums and the other lists |
 //!
@@ -20,30 +25,38 @@
 mod checked;
 mod disk;
 mod index;
+mod layout;
 mod lists;
+mod pages;
 mod plan;
+mod restore;
 mod settle;
+mod shelf;
 #[cfg(test)]
 mod tests;
+mod versions;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures_util::TryStreamExt;
+use sectionstore_protocol::names::Name;
 use sectionstore_protocol::{Address, Hash};
 
 use self::disk::Disk;
 use self::index::{Index, Tables};
+use self::layout::Stock;
 pub use self::lists::{LEFT_OUT, checksum_line, escape};
-use self::plan::{Planned, Top, Versions};
+use self::pages::Pages;
+use self::plan::Top;
+use self::settle::Files;
+use self::versions::Versions;
 use crate::error::blocking;
+use crate::get::is_disk_full;
 use crate::{CollectionVersion, Error, Link, Reader, TransferProgress, folder};
-
-/// Most versions differ in a few pages, and S3 makes thousands of them.
-const PLANS_AT_ONCE: usize = 32;
 
 /// What is to be mirrored.
 #[allow(missing_docs)]
@@ -51,6 +64,8 @@ pub enum Subject {
     /// A name, by its newest version.
     Collection(CollectionVersion),
     Link(Link),
+    /// A name, and why its newest version cannot be read. The run does all else.
+    Unread(Name, Error),
 }
 
 /// How a run goes.
@@ -58,9 +73,9 @@ pub enum Subject {
 pub struct Options {
     /// Hashes every file again, mends what differs, and shelves what no version has.
     pub verify: bool,
-    /// Deletes the files on the shelf that are taken down.
+    /// Deletes the files on the shelf that are taken down, if an earlier run has named them so.
     pub erase_withdrawn: bool,
-    /// A version with more files and folders is missing.
+    /// A new version with more files and folders is missing.
     pub most_entries: u64,
 }
 
@@ -79,6 +94,8 @@ pub enum Event {
     Erased(PathBuf),
     /// This has not, as its bytes are not taken down.
     NotErased(PathBuf),
+    /// This has not, as no earlier run has named it. A person can check it, and then ask again.
+    NotErasedYet(PathBuf),
     /// How far the fetching has come.
     Advanced(TransferProgress),
 }
@@ -99,6 +116,8 @@ pub struct Mirror(Arc<Folder>);
 
 struct Folder {
     index: Index,
+    /// Whether the lists name all that is pending.
+    are_lists_held: AtomicBool,
     /// It is dropped last, as it has the lock.
     disk: Disk,
 }
@@ -107,36 +126,65 @@ impl Mirror {
     /// Opens a mirror of the network with this id, or marks an empty folder as one. This blocks.
     pub fn open(dir: &Path, network: Hash) -> Result<Self, Error> {
         let disk = Disk::open(dir, network)?;
-        Ok(Self(Arc::new(Folder { index: Index::open(&disk.notes())?, disk })))
+        let (index, are_lists_held) = (Index::open(&disk.notes())?, AtomicBool::new(false));
+        Ok(Self(Arc::new(Folder { index, are_lists_held, disk })))
     }
 
-    /// Brings `subject` up to date, finishes what earlier runs have left, and applies `taken_down`, which has all
-    /// withdrawn and purged chunks, to the whole mirror. It goes on past what it cannot fetch, and fails only if the
+    /// Whether `dir` has been marked as a mirror.
+    pub fn exists(dir: &Path) -> bool {
+        dir.join(disk::NOTES).join("mark").exists()
+    }
+
+    /// The first step of [`Self::update`], for a caller that may have to wait for its subject. It moves out the files
+    /// whose own bytes are taken down, and reads nothing from the network. The next update names them.
+    pub async fn withdraw(
+        &self,
+        network: (&Reader, BTreeSet<Address>),
+        tell: &(dyn Fn(Event) + Sync),
+    ) -> Result<(), Error> {
+        let options = Options { verify: false, erase_withdrawn: false, most_entries: 0 };
+        let run = Run::new(&self.0, network, options, tell);
+        run.freeing_room(run.follow_takedowns().await).await
+    }
+
+    /// What [`Options::erase_withdrawn`] would delete now, apart from empty files. This blocks.
+    pub fn erasable(&self) -> Result<Vec<PathBuf>, Error> {
+        self.0.erasable()
+    }
+
+    /// Applies `taken_down`, which has all withdrawn and purged chunks, to the whole mirror. Then it brings `subject`
+    /// up to date, and finishes what earlier runs have left. It goes on past what it cannot fetch, and fails only if the
     /// disk is full or failing, or the network is gone.
     pub async fn update(
         &self,
-        (reader, taken_down): (&Reader, BTreeSet<Address>),
+        (reader, mut taken_down): (&Reader, BTreeSet<Address>),
         subject: &Subject,
         options: Options,
         tell: &(dyn Fn(Event) + Sync),
     ) -> Result<Summary, Error> {
-        let taken_down = Arc::new(taken_down);
-        let refused = taken_down.clone();
-        let reader = reader.clone().with_filter(move |chunk| match refused.contains(&chunk) {
-            true => Err(Error::TakenDown(chunk)),
-            false => Ok(()),
-        });
-        let (placed, missing) = Default::default();
-        let run = Run { folder: &self.0, reader, taken_down, options, tell, placed, missing };
-        // Until this is done the old checksums are the better ones, as a pending file has none.
-        let lacking = run.plan(subject).and_then(|()| run.clear()).await?;
-        let filled = run.fill(lacking).await;
-        let listed = run.on_disk(lists::write).await;
+        let run = Run::new(&self.0, (reader, taken_down.clone()), options, tell);
+        let filled = match run.freeing_room(run.prepare(subject).await).await {
+            Ok((lacking, None)) => run.freeing_room(run.fill(lacking).await).await,
+            Ok((_, Some(outage))) => Err(outage),
+            // The old checksums are the better ones, as a pending file has none.
+            Err(cause) => {
+                // What this cannot name, the next run does.
+                run.name_shelved(false).await.ok();
+                return Err(cause);
+            }
+        };
+        // What has been taken down during the run may lie at other keys too.
+        let late = async {
+            let refused = run.look(|tables| tables.refused()).await?;
+            if refused.is_empty() {
+                return Ok(());
+            }
+            taken_down.extend(refused);
+            self.withdraw((reader, taken_down), tell).await
+        };
+        let listed = late.await.and(run.on_disk(lists::write).await);
         let named = run.name_shelved(filled.is_ok() && run.missing.load(Relaxed) == 0).await;
         filled.and(listed).and(named)?;
-        if options.erase_withdrawn {
-            run.erase_withdrawn().await?;
-        }
         let withdrawn = run.look(|tables| tables.count_withdrawn()).await?;
         Ok(Summary {
             placed: run.placed.into_inner(),
@@ -157,36 +205,72 @@ struct Run<'a> {
     missing: AtomicU64,
 }
 
-impl Run<'_> {
-    /// Makes the index say what the mirror should hold.
-    async fn plan(&self, subject: &Subject) -> Result<(), Error> {
-        let (taken_down, verifies) = (self.taken_down.clone(), self.options.verify);
-        let newest = match subject {
-            Subject::Collection(version) => version.name().to_string(),
-            Subject::Link(link) => link.to_string(),
-        };
-        let top = self.folder.disk.path(&newest);
-        self.change(move |tables| {
-            tables.follow_takedowns(&taken_down)?;
-            if verifies {
-                tables.doubt_all()?;
-            } else if !top.exists() && tables.row(&newest)?.is_some() {
-                tables.mark(&newest)?;
-            }
-            Ok(())
-        })
-        .await?;
-        match subject {
-            Subject::Collection(newest) => self.follow(newest).await?,
-            Subject::Link(link) => self.take_up(link).await?,
+impl<'a> Run<'a> {
+    fn new(
+        folder: &'a Arc<Folder>,
+        (reader, taken_down): (&Reader, BTreeSet<Address>),
+        options: Options,
+        tell: &'a (dyn Fn(Event) + Sync),
+    ) -> Self {
+        let taken_down = Arc::new(taken_down);
+        let refused = taken_down.clone();
+        let reader = reader.clone().with_filter(move |chunk| match refused.contains(&chunk) {
+            true => Err(Error::TakenDown(chunk)),
+            false => Ok(()),
+        });
+        let (placed, missing) = Default::default();
+        Self { folder, reader, taken_down, options, tell, placed, missing }
+    }
+
+    /// After a full disk, it leaves room for the lists and for the next run's withdrawals.
+    async fn freeing_room<T>(&self, result: Result<T, Error>) -> Result<T, Error> {
+        if result.as_ref().is_err_and(is_disk_full) {
+            self.on_disk(|folder| folder.disk.make_room()).await?;
         }
-        self.plan_tops().await
+        result
+    }
+
+    async fn follow_takedowns(&self) -> Result<(), Error> {
+        self.restore().await?;
+        let taken_down = self.taken_down.clone();
+        self.change(move |tables| tables.follow_takedowns(&taken_down)).await?;
+        self.withdraw().await
+    }
+
+    /// Does all but fetch files. Gives those that are lacking, and why the network is gone, if it is.
+    async fn prepare(&self, subject: &Subject) -> Result<(Files, Option<Error>), Error> {
+        self.follow_takedowns().await?;
+        if self.options.erase_withdrawn {
+            self.erase_withdrawn().await?;
+        }
+        let (mut stocks, pages) = (self.look(|tables| tables.stocks()).await?, Pages::new(self));
+        let learnt = match subject {
+            Subject::Collection(newest) => self.follow(newest, &mut stocks).await,
+            Subject::Link(link) => self.take_up(link, &mut stocks).await,
+            Subject::Unread(name, cause) => {
+                let versions = stocks.get(name.as_str()).and_then(|it| it.versions.as_ref());
+                let undone = versions.filter(|_| matches!(cause, Error::NoSuchName(_)));
+                let undone = undone.and_then(|it| it.undone(name.as_str()));
+                self.miss(name.to_string(), undone.unwrap_or_else(|| cause.clone()))
+            }
+        };
+        learnt.unwrap_or_else(|outage| pages.give_up(outage));
+        for (name, stock) in stocks {
+            self.lay_out(name, stock, &pages).await?;
+        }
+        let verifies = self.options.verify;
+        self.on_disk(move |folder| folder.doubt(verifies)).await?;
+        Ok((self.clear().await?, pages.outage()))
     }
 
     /// A link that leads nowhere is not remembered, or every later run would miss it.
-    async fn take_up(&self, link: &Link) -> Result<(), Error> {
-        let (name, key) = (link.to_string(), link.to_string());
-        if self.look(move |tables| tables.top(&key)).await?.is_some() {
+    async fn take_up(
+        &self,
+        link: &Link,
+        stocks: &mut BTreeMap<String, Stock>,
+    ) -> Result<(), Error> {
+        let name = link.to_string();
+        if stocks.contains_key(&name) {
             return Ok(());
         }
         let probe = async {
@@ -198,18 +282,21 @@ impl Run<'_> {
                 Link::File(file) => self.reader.read(file, 0..1).try_next().await.map(drop),
             }
         };
-        let link = link.clone();
-        match probe.await {
-            Ok(()) => self.change(move |tables| tables.aim(&name, link, None)).await,
-            Err(cause) => self.miss(name, cause),
+        if let Err(cause) = probe.await {
+            return self.miss(name, cause);
         }
+        stocks.entry(name.clone()).or_default().tops.insert(name, Top::new(link.clone(), None));
+        Ok(())
     }
 
     /// Takes up the versions that are new.
-    async fn follow(&self, newest: &CollectionVersion) -> Result<(), Error> {
+    async fn follow(
+        &self,
+        newest: &CollectionVersion,
+        stocks: &mut BTreeMap<String, Stock>,
+    ) -> Result<(), Error> {
         let name = newest.name().to_string();
-        let key = name.clone();
-        let known = self.look(move |tables| tables.versions(&key)).await?;
+        let known = stocks.get(&name).and_then(|it| it.versions.clone()).unwrap_or_default();
         let (versions, unread) = match known.extended(&self.reader, newest).await {
             Ok(Some(found)) => found,
             Ok(None) => return Ok(()),
@@ -218,44 +305,15 @@ impl Run<'_> {
         for (number, cause) in unread {
             self.miss(Versions::top(&name, number), cause)?;
         }
-        self.change(move |tables| {
-            for (top, link, later) in versions.tops(&name) {
-                tables.aim(&top, link.clone(), later.cloned())?;
-            }
-            tables.set_versions(&name, &versions)
-        })
-        .await
-    }
-
-    async fn plan_tops(&self) -> Result<(), Error> {
-        let mut tops = self.look(|tables| tables.tops()).await?;
-        tops.retain(|(_, top)| top.planned != Planned::Done);
-        let make = async |(name, top): (String, Top)| {
-            let plan = top.plan(&name, &self.reader, self.options.most_entries).await;
-            (name, top, plan)
-        };
-        let mut batches =
-            stream::iter(tops).map(make).buffer_unordered(PLANS_AT_ONCE).chunks(8 * PLANS_AT_ONCE);
-        while let Some(batch) = batches.next().await {
-            let mut plans = Vec::new();
-            for (name, top, plan) in batch {
-                match plan {
-                    Ok(plan) => {
-                        let mut unread = plan.unread.clone().into_iter();
-                        unread.try_for_each(|(key, cause)| self.miss(key, cause))?;
-                        plans.push((name, top, plan));
-                    }
-                    Err(cause) => self.miss(name, cause)?,
-                }
-            }
-            self.change(|tables| plans.into_iter().try_for_each(|it| tables.adopt(it))).await?;
-        }
+        let stock = stocks.entry(name).or_default();
+        stock.are_versions_new = stock.versions.as_ref() != Some(&versions);
+        stock.versions = Some(versions);
         Ok(())
     }
 
     /// Fails if `cause` would hit all other keys too.
     fn miss(&self, key: String, cause: Error) -> Result<(), Error> {
-        if matches!(cause, Error::Closed | Error::Lookup(_)) || crate::get::is_disk_full(&cause) {
+        if is_outage(&cause) || is_disk_full(&cause) {
             return Err(cause);
         }
         self.missing.fetch_add(1, Relaxed);
@@ -291,6 +349,35 @@ impl Folder {
         self.disk.step()?;
         self.index.change(work)
     }
+
+    /// Makes the keys pending at which something may have changed since a run was there. If it `verifies`, that is all.
+    fn doubt(&self, verifies: bool) -> Result<(), Error> {
+        if !verifies {
+            // What cannot be looked at counts as changed, so that the run says why.
+            let look = |key: &str| self.disk.path(key).symlink_metadata().ok();
+            return self.change(|tables| tables.doubt_changed(look));
+        }
+        let found = disk::list(&self.disk.path(""))?;
+        self.change(|tables| {
+            let names = BTreeSet::from_iter(tables.all_versions()?.into_iter().map(|it| it.0));
+            let is_top = |key: &&str| {
+                let parts = key.split_once('@');
+                parts.is_some_and(|(name, it)| names.contains(name) && it.parse::<u64>().is_ok())
+            };
+            let mut tops = found.keys().filter_map(|name| name.to_str()).filter(is_top);
+            tops.try_for_each(|key| tables.mark(key)).and_then(|()| tables.doubt_all())
+        })
+    }
+}
+
+/// Whether the network is gone as a whole.
+fn is_outage(cause: &Error) -> bool {
+    matches!(cause, Error::Closed | Error::Lookup(_))
+}
+
+/// What follows the top in `key`.
+fn within_top(key: &str) -> &str {
+    key.split_once('/').map_or("", |(_, path)| path)
 }
 
 /// The key of the folder that holds `key`. That of a top is empty.

@@ -1,104 +1,19 @@
-//! What each top should hold. It follows from the versions and from which pages can be read, and from nothing else.
+//! What one top should hold. It follows from two links and from which pages can be read, and from nothing else.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::sync::{Arc, Mutex};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::Mutex;
 
+use futures_util::{StreamExt, stream};
 use sectionstore_os::names::to_disk;
 use sectionstore_protocol::Address;
 use serde::{Deserialize, Serialize};
 
+use super::pages::Pages;
 use super::{above, refusal};
 use crate::folder::{MAX_NESTING, Page, Run};
-use crate::history::History;
-use crate::reader::walk;
+use crate::reader::{WALK_WIDTH, walk};
 use crate::sync::lock;
-use crate::{CollectionVersion, Difference, Error, FileLink, Flaw, Link, Reader};
-
-/// What a comparison may spend on each item of a version: it counts both sides, their pages, and long paths.
-const DIFF_ALLOWANCE: u64 = 32;
-
-/// What is known of a name's versions. It only grows.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Versions {
-    pub read: BTreeMap<u64, Version>,
-    pub unread: BTreeSet<u64>,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Version {
-    record: Address,
-    pub link: Link,
-    /// Seconds since 1970, by the publisher's clock.
-    pub time: u64,
-}
-
-impl Versions {
-    pub fn top(name: &str, number: u64) -> String {
-        format!("{name}@{number}")
-    }
-
-    /// Each top, with its version's link and the next one's.
-    pub fn tops<'a>(
-        &'a self,
-        name: &'a str,
-    ) -> impl Iterator<Item = (String, &'a Link, Option<&'a Link>)> {
-        let laters = self.read.values().skip(1).map(|it| Some(&it.link)).chain([None]);
-        self.read.iter().zip(laters).map(move |((number, version), later)| {
-            let top = later.map_or_else(|| name.into(), |_| Self::top(name, *number));
-            (top, &version.link, later)
-        })
-    }
-
-    /// These with all up to `newest`, and why some cannot be read. None if there is nothing to add.
-    pub async fn extended(
-        mut self,
-        reader: &Reader,
-        newest: &CollectionVersion,
-    ) -> Result<Option<(Self, Vec<(u64, Error)>)>, Error> {
-        let last = self.read.last_key_value().map(|(number, it)| (*number, it.record));
-        if last == Some((newest.number(), newest.address())) && self.unread.is_empty() {
-            return Ok(None);
-        }
-        let (head, mut known, mut above) = (newest.head(), HashMap::new(), 0);
-        if let Some((number, _)) = last.filter(|_| self.unread.is_empty()) {
-            known.extend(self.read.iter().map(|(number, it)| (it.record, *number)));
-            above = number;
-        }
-        let history = History::read_until(reader, &head, |it| known.get(it).copied()).await?;
-        let is_whole = history.links.values().all(Result::is_ok);
-        // A mirror is needed most when the network has lost versions, so it does not follow the network back.
-        if let Some((number, record)) = last
-            && history
-                .records
-                .get(&number)
-                .map_or(is_whole || number > head.number, |it| *it != record)
-        {
-            let why = format!(
-                "the mirror has version {number}, which the network no longer leads to: have the \
-                 steward bring back its record {record}, or mirror into another folder"
-            );
-            return Err(refusal(newest.name().as_str(), why));
-        }
-        let mut unread = Vec::new();
-        for number in history.numbers(&head).take_while(|number| *number > above) {
-            match history.links.get(&number).cloned() {
-                _ if self.read.contains_key(&number) => {}
-                Some(Ok(link)) => {
-                    let (record, time) = (history.records[&number], history.times[&number]);
-                    self.read.insert(number, Version { record, link, time });
-                }
-                Some(Err(cause)) if number == head.number => return Err(cause),
-                Some(Err(cause)) => unread.push((number, cause)),
-                None => {
-                    let why = "only a later version that cannot be read leads to it";
-                    unread.push((number, refusal(newest.name().as_str(), why)));
-                }
-            }
-        }
-        self.unread = unread.iter().map(|(number, _)| *number).collect();
-        Ok(Some((self, unread)))
-    }
-}
+use crate::{Error, FileLink, Flaw, FolderLink, Link, Unread};
 
 /// It is to hold what `link` has and `later` has not.
 #[derive(Clone, Serialize, Deserialize)]
@@ -114,9 +29,12 @@ pub(super) struct Top {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) enum Planned {
     Done,
-    /// It has those of this link.
+    /// Only an earlier release stores this. The top has all rows of this link.
     For(Link),
+    /// The rows of the newest version's top may be an earlier version's.
     Not,
+    /// Its link has all its rows. Some may be lacking, and some needless.
+    Partly,
 }
 
 /// What belongs at a key.
@@ -134,69 +52,59 @@ pub(super) struct Plan {
     /// At and under these keys there is to be nothing but `items`.
     pub replaced: Vec<String>,
     pub items: BTreeMap<String, Item>,
-    /// The folders of which a page cannot be read now.
-    pub unread: BTreeMap<String, Error>,
+    /// The pages that cannot be read now, each with its folder's key.
+    pub unread: Vec<(String, Run, Error)>,
+    /// The same for those that are taken down.
+    pub closed: Vec<(String, Run)>,
+    /// The later version's pages that cannot be read.
+    pub uncompared: Vec<(String, Run, Error)>,
+    /// Whether it keeps files for another top.
+    pub has_excess: bool,
     /// If one of these is withdrawn or given back, the top needs a new plan.
     pub pages: BTreeSet<Address>,
     /// Those of them that are taken down. Some may not have been when the run began.
     pub refused: BTreeSet<Address>,
 }
 
-impl Plan {
-    /// Whether a row at `key`, which is under one that is replaced, is to go. An outage must take nothing away.
-    pub fn drops(&self, key: &str) -> bool {
-        let nearest = above(key).find(|folder| self.items.contains_key(*folder));
-        !self.items.contains_key(key) && nearest.is_none_or(|it| !self.unread.contains_key(it))
-    }
-}
-
 impl Top {
-    /// The same top, for other links.
-    pub fn aimed(old: Option<Self>, link: Link, later: Option<Link>) -> Self {
-        let is_swept = old.as_ref().is_some_and(|it| it.is_swept);
-        let planned = match old {
-            Some(old) if old.link == link && old.later == later => old.planned,
-            Some(Self { link, later: None, planned: Planned::Done, .. }) => Planned::For(link),
-            Some(Self { later: None, planned, .. }) => planned,
-            _ => Planned::Not,
-        };
-        Self { link, later, planned, is_swept }
+    /// One that has no plan yet.
+    pub fn new(link: Link, later: Option<Link>) -> Self {
+        Self { link, later, planned: Planned::Partly, is_swept: false }
     }
 
-    pub async fn plan(&self, name: &str, reader: &Reader, most: u64) -> Result<Plan, Error> {
-        ensure_within(name, &self.link, most)?;
-        let pages = Arc::new(Mutex::new(BTreeSet::new()));
-        let read = pages.clone();
-        let reader = &reader.clone().with_filter(move |page| {
-            lock(&read).insert(page);
-            Ok(())
-        });
-        let whole = || BTreeMap::from([(name.to_owned(), Some(self.link.clone()))]);
-        let (mut plan, top) = (Plan::default(), vec![name.to_owned()]);
-        let parts = match (&self.later, &self.planned) {
-            (Some(later), _) => {
-                let mut gone = differences(reader, name, [later, &self.link], most).await?;
-                gone.retain(|_, link| link.is_some());
-                let around = gone.keys().flat_map(|key| above(key));
-                plan.items.extend(around.map(|folder| (folder.to_owned(), Item::Folder)));
-                plan.replaced = top;
-                gone
-            }
-            (None, planned) => {
-                let changes = match planned {
-                    Planned::For(old) => {
-                        differences(reader, name, [old, &self.link], most).await.ok()
-                    }
-                    _ => None,
-                };
-                let changes = changes.unwrap_or_else(whole);
-                plan.replaced = changes.keys().cloned().collect();
-                changes
-            }
+    /// The link that is known to have all its rows.
+    pub fn source(&self) -> Option<&Link> {
+        (self.planned != Planned::Not || self.later.is_some()).then_some(&self.link)
+    }
+
+    /// For the top called `name`, which has been `old`.
+    pub async fn plan(&self, name: &str, old: Option<&Self>, pages: &Pages<'_>) -> Plan {
+        let rows = old.filter(|it| it.later.is_none() && it.planned == Planned::Done);
+        let other = self.later.as_ref().or(rows.map(|it| &it.link));
+        let is_update = self.later.is_none() && other.is_some();
+        let failures_left = other.map_or(0, Link::entries).saturating_add(self.link.entries());
+        let comparison = Comparison {
+            pages,
+            is_update,
+            plan: Mutex::default(),
+            failures_left: Mutex::new(failures_left.saturating_add(2)),
         };
-        let mut plan = list(reader, plan, parts, self.link.entries()).await?;
-        plan.pages = std::mem::take(&mut lock(&pages));
-        Ok(plan)
+        let first = comparison.entry(name.to_owned(), self.link.clone(), other.cloned(), true);
+        let compared = walk(Vec::from_iter(first), |job| comparison.folder(job)).await;
+        let mut plan = std::mem::take(&mut *lock(&comparison.plan));
+        if let (Err(cause), Link::Folder(top)) = (compared, &self.link) {
+            plan.items.entry(name.to_owned()).or_insert(Item::Folder);
+            plan.unread.push((name.to_owned(), Run::whole(*top), cause));
+            plan.replaced = vec![name.to_owned()];
+        }
+        if !is_update {
+            plan.replaced = vec![name.to_owned()];
+            let around = BTreeSet::from_iter(plan.items.keys().flat_map(|key| above(key)));
+            for folder in Vec::from_iter(around.into_iter().map(str::to_owned)) {
+                plan.items.entry(folder).or_insert(Item::Folder);
+            }
+        }
+        plan
     }
 }
 
@@ -209,87 +117,116 @@ pub(super) fn ensure_within(top: &str, link: &Link, most: u64) -> Result<(), Err
     if entries <= most { Ok(()) } else { Err(refusal(top, why)) }
 }
 
-/// What `new` has at each key where `old` has something else. No key lies under another.
-async fn differences(
-    reader: &Reader,
-    top: &str,
-    [old, new]: [&Link; 2],
-    most: u64,
-) -> Result<BTreeMap<String, Option<Link>>, Error> {
-    let found = Mutex::new(Vec::new());
-    let note = |Difference { path, new, .. }| lock(&found).push((path, new));
-    reader.diff_as_stored(old, new, most.saturating_mul(DIFF_ALLOWANCE), &note).await?;
-    let mut keyed = BTreeMap::new();
-    for (path, link) in std::mem::take(&mut *lock(&found)) {
-        let key =
-            path.split_terminator('/').try_fold(top.to_owned(), |key, name| inner(&key, name));
-        keyed.insert(key.ok_or_else(|| Error::NameNotKept(path.into()))?, link);
-    }
-    let is_outermost = |key: &String| above(key).all(|folder| !keyed.contains_key(folder));
-    Ok(keyed
-        .iter()
-        .filter(|(key, _)| is_outermost(key))
-        .map(|(k, v)| (k.clone(), v.clone()))
-        .collect())
+/// Finds what one link has, and another is not known to have. A page that cannot be read affects only its own folder.
+struct Comparison<'a> {
+    pages: &'a Pages<'a>,
+    /// Whether the top has the other link's rows, which are to be brought up to date.
+    is_update: bool,
+    plan: Mutex<Plan>,
+    /// Each page of a sound link stands for an entry. Another link could repeat bad pages without end.
+    failures_left: Mutex<u64>,
 }
 
-fn inner(folder: &str, name: &str) -> Option<String> {
-    Some(format!("{folder}/{}", to_disk(name.to_owned())?))
+/// The key of a folder, its link, and that of the other link's folder there.
+type Job = (String, FolderLink, Option<FolderLink>);
+
+/// What the pages of a folder have, less those that it shares with the other.
+#[derive(Default)]
+struct Side {
+    entries: BTreeMap<String, Link>,
+    closed: Vec<Run>,
+    unread: Vec<(Run, Error)>,
 }
 
-/// Adds `parts` to `plan`, with all that is in them. They are in a link of so many `entries`.
-async fn list(
-    reader: &Reader,
-    mut plan: Plan,
-    parts: BTreeMap<String, Option<Link>>,
-    entries: u64,
-) -> Result<Plan, Error> {
-    let add = |plan: &mut Plan, key: String, link| {
-        let (item, job) = match link {
-            Link::File(file) => (Item::File(file), None),
-            Link::Folder(folder) => (Item::Folder, Some((key.clone(), Run::whole(folder)))),
+impl Comparison<'_> {
+    /// Unless the folder around `key` `is_compared`, all its rows are replaced already.
+    fn entry(&self, key: String, own: Link, other: Option<Link>, is_compared: bool) -> Option<Job> {
+        let (item, job) = match (own, other) {
+            (own, Some(other)) if own == other => return None,
+            (Link::Folder(own), Some(Link::Folder(other))) => return Some((key, own, Some(other))),
+            (Link::Folder(own), _) => (Item::Folder, Some((key.clone(), own, None))),
+            (Link::File(file), _) => (Item::File(file), None),
         };
+        let mut plan = lock(&self.plan);
+        plan.replaced.extend(is_compared.then(|| key.clone()));
         plan.items.insert(key, item);
         job
-    };
-    let jobs = parts.into_iter().filter_map(|(key, link)| add(&mut plan, key, link?)).collect();
-    let state = Mutex::new((plan, 0));
-    let visit = async |(key, run): (String, Run)| {
-        let page = match above(&key).count() < MAX_NESTING as usize {
-            true => reader.page(&run).await,
-            false => Err(Error::Flawed(run.link.page, Flaw::TooDeep)),
-        };
-        let ((plan, failures), mut jobs) = (&mut *lock(&state), Vec::new());
-        match page {
-            Ok(Page::Index(runs)) => jobs.extend(runs.into_iter().map(|run| (key.clone(), run))),
-            Ok(Page::Entries(found)) => {
-                for entry in found {
-                    match inner(&key, &entry.name) {
-                        Some(key) => jobs.extend(add(plan, key, entry.link)),
-                        None => {
-                            _ = plan
-                                .unread
-                                .insert(key.clone(), Error::NameNotKept(entry.name.into()))
-                        }
-                    }
-                }
+    }
+
+    async fn folder(&self, (key, link, other): Job) -> Result<Vec<Job>, Error> {
+        let [mut own, mut theirs] = self.read(&key, [Some(link), other]).await?;
+        // A folder that is named as withdrawn ends a citation's search, so it must have all its other files.
+        let hides_rows = self.is_update && !(theirs.closed.is_empty() && theirs.unread.is_empty());
+        if other.is_some() && (!own.closed.is_empty() || hides_rows) {
+            return Ok(Vec::from_iter(self.entry(key, Link::Folder(link), None, true)));
+        }
+        let inner = |name: &str| Some(format!("{key}/{}", to_disk(name.to_owned())?));
+        let mut jobs = Vec::new();
+        for (name, entry) in own.entries {
+            let twin = theirs.entries.remove(&name);
+            match inner(&name) {
+                Some(key) => jobs.extend(self.entry(key, entry, twin, other.is_some())),
+                None => own.unread.push((Run::whole(link), Error::NameNotKept(name.into()))),
             }
-            // Each page of a sound link stands for an entry. Another link could repeat bad pages without end.
-            Err(cause) if *failures > entries => return Err(cause),
-            Err(cause) => {
-                *failures += 1;
-                match cause {
-                    Error::Closed | Error::Lookup(_) => return Err(cause),
-                    Error::TakenDown(page) => {
-                        plan.refused.insert(page);
-                        plan.items.insert(key, Item::ClosedFolder);
+        }
+        let mut plan = lock(&self.plan);
+        plan.replaced.extend(theirs.entries.keys().filter_map(|name| inner(name)));
+        plan.uncompared.extend(theirs.unread.into_iter().map(|(run, it)| (key.clone(), run, it)));
+        if !own.closed.is_empty() {
+            plan.items.insert(key.clone(), Item::ClosedFolder);
+        } else if !own.unread.is_empty() && !self.is_update {
+            plan.items.insert(key.clone(), Item::Folder);
+        }
+        plan.closed.extend(own.closed.into_iter().map(|run| (key.clone(), run)));
+        plan.unread.extend(own.unread.into_iter().map(|(run, cause)| (key.clone(), run, cause)));
+        Ok(jobs)
+    }
+
+    async fn read(&self, key: &str, links: [Option<FolderLink>; 2]) -> Result<[Side; 2], Error> {
+        let mut sides = <[Side; 2]>::default();
+        let mut level = links.map(|link| Vec::from_iter(link.map(Run::whole)));
+        let is_too_deep = above(key).count() >= MAX_NESTING as usize;
+        while level.iter().any(|runs| !runs.is_empty()) {
+            let has =
+                level.each_ref().map(|it| HashSet::<_>::from_iter(it.iter().map(|it| it.link)));
+            let runs = std::mem::take(&mut level).into_iter().enumerate();
+            let runs = runs.flat_map(|(side, runs)| runs.into_iter().map(move |run| (side, run)));
+            let runs =
+                Vec::from_iter(runs.filter(|(side, run)| !has[1 - side].contains(&run.link)));
+            let read = |(side, run): (usize, Run)| async move {
+                let page = match is_too_deep {
+                    true => Err(Error::Flawed(run.link.page, Flaw::TooDeep)),
+                    false => self.pages.read(&run).await,
+                };
+                (side, run, page)
+            };
+            let mut pages = stream::iter(runs).map(read).buffer_unordered(WALK_WIDTH);
+            while let Some((side, run, page)) = pages.next().await {
+                lock(&self.plan).pages.insert(run.link.page);
+                match page {
+                    Ok(Page::Index(runs)) => level[side].extend(runs),
+                    Ok(Page::Entries(found)) => {
+                        sides[side].entries.extend(found.into_iter().map(|it| (it.name, it.link)));
                     }
-                    cause => _ = plan.unread.insert(key, cause),
+                    Err(cause) => self.note_failure(&mut sides[side], run, cause)?,
                 }
             }
         }
-        Ok(jobs)
-    };
-    walk(jobs, &visit).await?;
-    Ok(std::mem::take(&mut lock(&state).0))
+        Ok(sides)
+    }
+
+    fn note_failure(&self, side: &mut Side, run: Run, cause: Error) -> Result<(), Error> {
+        let mut left = lock(&self.failures_left);
+        *left = left.checked_sub(1).ok_or_else(|| cause.clone())?;
+        match cause.unread() {
+            Unread::TakenDown => {
+                lock(&self.plan).refused.insert(run.link.page);
+                side.closed.push(run);
+            }
+            Unread::Flawed | Unread::Absent | Unread::Missing(_) | Unread::Unknown => {
+                side.unread.push((run, cause));
+            }
+        }
+        Ok(())
+    }
 }

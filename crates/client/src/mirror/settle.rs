@@ -1,9 +1,10 @@
 //! Making the disk right at the pending keys.
 //!
-//! First all that is wrong there goes to the shelf. Then the folders are made, and each file comes from the shelf, from
-//! another key that has the same bytes, or from the network, in this order. Nothing is ever written over.
+//! First all that is wrong there goes: straight to another top that lacks it at the same path, or else to the shelf.
+//! Then the folders are made. Each file that is lacking returns from the shelf if it had the same path, or is a link to
+//! or a copy of one with the same bytes, or comes from the network. Nothing is ever written over.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fs::FileType;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -15,22 +16,21 @@ use sectionstore_protocol::Address;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use super::disk::{Hashed, list, sync};
-use super::index::Shelved;
+use super::disk::{Hashed, list, start_of_slots, sync};
 use super::plan::Item;
-use super::{Event, Folder, Run, above, parent, refusal};
+use super::{Event, Folder, Run, above, lists, parent, refusal, within_top};
 use crate::error::blocking;
-use crate::get::Get;
+use crate::get::{Get, is_disk_full};
 use crate::reader::WALK_WIDTH;
 use crate::{Error, FileLink, Link};
 
 /// A spinning disk would only seek with more.
-const HASHED_AT_ONCE: usize = 4;
+pub(super) const HASHED_AT_ONCE: usize = 4;
 /// Files share the syncs of their folders and of the index: so many, or as many as come in this time.
 const BATCH: (usize, Duration) = (8192, Duration::from_secs(1));
 
 /// By their keys.
-type Files = Vec<(String, FileLink)>;
+pub(super) type Files = Vec<(String, FileLink)>;
 
 /// Something other than a folder that lies at or under a pending key.
 struct Found {
@@ -50,51 +50,73 @@ struct Survey {
     folders: HashSet<String>,
 }
 
+/// The pending keys whose folders exist, by their paths within their tops and their bytes.
+type Places = HashMap<(String, FileLink), Vec<String>>;
+
 /// One thing to do or to note.
-enum Step {
+pub(super) enum Step {
     /// The file at this key is right.
     Keep(String, Hashed),
     Place(PathBuf, String, Hashed),
-    Shelve(PathBuf, Shelved),
+    /// This goes to the first of these keys that is free, or else to the shelf.
+    Move(PathBuf, Vec<String>, Hashed),
+    /// With its bytes if it is a file that can be read, and the chunk of it that is taken down.
+    Shelve(PathBuf, Option<FileLink>, Option<Address>),
     /// This key stays empty, as that chunk is taken down.
     Close(String, Address),
     Miss(String, Error),
 }
 
 impl Run<'_> {
+    /// Takes away the files that are taken down, and nothing else. It needs neither the network nor much room.
+    pub(super) async fn withdraw(&self) -> Result<(), Error> {
+        let Some(Survey { found, .. }) = self.on_disk(survey).await? else { return Ok(()) };
+        let judge = |found| async {
+            let mut steps = self.judge(found, &Places::new()).await?;
+            steps.retain(|step| !matches!(step, Step::Shelve(_, _, None)));
+            Ok(steps)
+        };
+        self.in_batches(found, HASHED_AT_ONCE, judge).await
+    }
+
     /// Takes away all that is wrong, and makes the folders. Gives the files that are lacking then.
     pub(super) async fn clear(&self) -> Result<Files, Error> {
         let Some(Survey { found, doomed, folders }) = self.on_disk(survey).await? else {
             return Ok(Vec::new());
         };
-        self.in_batches(found, HASHED_AT_ONCE, |found| self.judge(found)).await?;
+        let (places, folders) = match found.is_empty() {
+            true => (Places::new(), folders),
+            false => {
+                let paths = found.iter().map(|it| &it.path).chain(&doomed);
+                let taken = paths.map(|it| self.folder.disk.key_of(it).to_lowercase()).collect();
+                self.on_disk(move |it| it.make_places(folders, &taken)).await?
+            }
+        };
+        self.in_batches(found, HASHED_AT_ONCE, |found| self.judge(found, &places)).await?;
         let (events, files) = self.on_disk(move |it| it.settle_folders(&doomed, &folders)).await?;
         self.report(events).map(|()| files)
     }
 
     pub(super) async fn fill(&self, files: Files) -> Result<(), Error> {
+        let files = self.still_pending(files).await?;
         if files.is_empty() {
-            return self.still_pending(files).await.map(drop);
+            return Ok(());
         }
-        let claim = move |Folder { disk, .. }: &Folder| {
-            let (mut slots, mut claimed) = (disk.slots()?, Vec::new());
-            for (key, link) in &files {
-                let path = slots.claim(link, |slot| disk.on_shelf(&slot));
-                claimed.extend(path.map(|path| (path, key.clone(), link.clone())));
-            }
-            Ok((claimed, files))
-        };
-        let (claimed, files) = self.on_disk(claim).await?;
+        let (claimed, shelved, files) = self.on_disk(|it| it.search_shelf(files)).await?;
         self.in_batches(claimed, HASHED_AT_ONCE, |it| self.take_back(it)).await?;
 
-        let files = self.still_pending(files).await?;
-        self.fetch(files.clone()).await?;
+        let (files, mut seen) = (self.still_pending(files).await?, HashSet::new());
+        let (firsts, twins) =
+            files.iter().cloned().partition(|(_, link)| seen.insert(link.clone()));
+        drop(seen);
+        self.fetch(firsts, &shelved).await?;
+        self.fetch(twins, &shelved).await?;
         self.still_pending(files).await.map(drop)
     }
 
     /// Also frees the room of what was incoming for others.
     async fn still_pending(&self, mut files: Files) -> Result<Files, Error> {
-        self.on_disk(move |Folder { index, disk }| {
+        self.on_disk(move |Folder { index, disk, .. }| {
             let pending = index.look(|tables| tables.pending())?;
             let pending = HashSet::<_>::from_iter(pending.into_iter().map(|(key, _)| key));
             files.retain(|(key, _)| pending.contains(key));
@@ -103,24 +125,34 @@ impl Run<'_> {
         .await
     }
 
-    async fn hash(&self, path: &Path) -> Result<Option<Hashed>, Error> {
+    pub(super) async fn hash(&self, path: &Path) -> Result<Option<Hashed>, Error> {
         let (path, shape, uncached) = (path.to_owned(), self.reader.shape(), self.options.verify);
         blocking(move || Hashed::of(&path, shape, uncached)).await
     }
 
-    async fn judge(&self, Found { path, is_file, wanted }: Found) -> Result<Vec<Step>, Error> {
-        let file = if is_file { self.hash(&path).await? } else { None };
-        let chunk = file.as_ref().and_then(|file| file.among(&self.taken_down));
-        let link = file.as_ref().map(|file| file.link.clone());
-        let own_key = wanted.filter(|(_, it)| Some(it) == link.as_ref()).map(|(key, _)| key);
-        let shelved =
-            Shelved { key: self.folder.disk.key_of(&path), link, is_taken_down: chunk.is_some() };
-        Ok(match (own_key, file, chunk) {
-            (Some(key), Some(file), None) => vec![Step::Keep(key, file)],
-            (Some(key), _, Some(chunk)) => {
-                vec![Step::Shelve(path, shelved), Step::Close(key, chunk)]
+    async fn judge(&self, found: Found, places: &Places) -> Result<Vec<Step>, Error> {
+        let Found { path, is_file, wanted } = found;
+        let Some(file) = (if is_file { self.hash(&path).await? } else { None }) else {
+            return Ok(vec![Step::Shelve(path, None, None)]);
+        };
+        let own_key = wanted.filter(|(_, it)| *it == file.link).map(|(key, _)| key);
+        Ok(match (own_key, file.among(&self.taken_down)) {
+            (Some(key), None) => vec![Step::Keep(key, file)],
+            (key, Some(chunk)) => {
+                let close = key.map(|key| Step::Close(key, chunk));
+                [Step::Shelve(path, Some(file.link), Some(chunk))]
+                    .into_iter()
+                    .chain(close)
+                    .collect()
             }
-            _ => vec![Step::Shelve(path, shelved)],
+            (None, None) => {
+                let own =
+                    (within_top(&self.folder.disk.key_of(&path)).to_owned(), file.link.clone());
+                vec![match places.get(&own) {
+                    Some(keys) => Step::Move(path, keys.clone(), file),
+                    None => Step::Shelve(path, Some(file.link), None),
+                }]
+            }
         })
     }
 
@@ -141,18 +173,26 @@ impl Run<'_> {
         }
     }
 
-    async fn fetch(&self, files: Files) -> Result<(), Error> {
+    /// The `shelved` files lend their bytes if no key has them.
+    async fn fetch(&self, files: Files, shelved: &HashMap<String, PathBuf>) -> Result<(), Error> {
+        if files.is_empty() {
+            return Ok(());
+        }
         let with_twins = self.look(|tables| {
             files.into_iter().map(|(key, link)| Ok((tables.twin(&link)?, key, link))).collect()
         });
         let files: Vec<(Option<String>, String, FileLink)> = with_twins.await?;
+        let files = Vec::from_iter(files.into_iter().map(|(twin, key, link)| {
+            let twin = twin.map(|twin| self.folder.disk.path(&twin));
+            (twin.or_else(|| shelved.get(&start_of_slots(&link)).cloned()), key, link)
+        }));
         let new = files.iter().filter(|(twin, ..)| twin.is_none());
         let bytes = new.fold(0, |sum: u64, (.., link)| sum.saturating_add(link.bytes));
         let (root, folder) =
             (Link::File(FileLink { bytes: 0, top: Vec::new() }), self.folder.disk.notes());
         let progress = |progress| (self.tell)(Event::Advanced(progress));
         let get = Get::new(&self.reader, (&root, &folder), bytes, &progress);
-        let fetch = async |(twin, key, link): (Option<String>, String, FileLink)| {
+        let fetch = async |(twin, key, link): (Option<PathBuf>, String, FileLink)| {
             let path = self.folder.disk.incoming(&key, &link);
             let fetched = async {
                 let verified = async || Ok(self.hash(&path).await?.filter(|it| it.link == link));
@@ -176,7 +216,7 @@ impl Run<'_> {
     }
 
     /// Works out the steps for `width` items at once, while earlier ones are made. After a failure it begins no more.
-    async fn in_batches<T, F: Future<Output = Result<Vec<Step>, Error>>>(
+    pub(super) async fn in_batches<T, F: Future<Output = Result<Vec<Step>, Error>>>(
         &self,
         items: Vec<T>,
         width: usize,
@@ -186,6 +226,7 @@ impl Run<'_> {
         let items = items.into_iter().take_while(|_| !has_failed.load(Relaxed));
         let decisions = stream::iter(items).map(decide).buffer_unordered(width);
         let deciding = decisions.fold(sender, async |sender, decision| {
+            // The receiver lasts until the last sender is gone.
             sender.send(decision).await.ok();
             sender
         });
@@ -224,53 +265,14 @@ impl Run<'_> {
         };
         events.into_iter().map(report).fold(Ok(()), Result::and)
     }
-
-    /// Names what has gone to the shelf and is still there. Until a run `is_whole`, a file may yet get a place,
-    /// and is named again.
-    pub(super) async fn name_shelved(&self, is_whole: bool) -> Result<(), Error> {
-        let mut named = Vec::new();
-        for (slot, Shelved { key, is_taken_down, .. }) in self.look(|it| it.shelved()).await? {
-            match self.folder.disk.on_shelf(&slot) {
-                None => {}
-                Some(path) if is_taken_down => (self.tell)(Event::Shelved(key, path)),
-                Some(path) => {
-                    (self.tell)(Event::SetAside(key, path));
-                    if !is_whole {
-                        continue;
-                    }
-                }
-            }
-            named.push(slot);
-        }
-        if named.is_empty() {
-            return Ok(());
-        }
-        self.change(move |tables| named.iter().try_for_each(|it| tables.forget_shelved(it))).await
-    }
-
-    /// It goes by each file's own bytes, and by no note of why it has come to the shelf.
-    pub(super) async fn erase_withdrawn(&self) -> Result<(), Error> {
-        for slot in self.on_disk(|folder| folder.disk.slots()).await?.all() {
-            let Some(path) = self.folder.disk.on_shelf(&slot) else { continue };
-            let is_file = path.symlink_metadata().is_ok_and(|it| it.is_file());
-            let file = if is_file { self.hash(&path).await? } else { None };
-            if file.is_some_and(|it| it.chunks.is_empty() || it.among(&self.taken_down).is_some()) {
-                let doomed = path.clone();
-                self.on_disk(move |folder| folder.disk.erase(&doomed)).await?;
-                (self.tell)(Event::Erased(path));
-            } else {
-                (self.tell)(Event::NotErased(path));
-            }
-        }
-        self.on_disk(|folder| sync([folder.disk.shelf.clone()].into())).await
-    }
 }
 
 /// None if no key is pending.
-fn survey(folder @ Folder { index, disk }: &Folder) -> Result<Option<Survey>, Error> {
+fn survey(folder @ Folder { index, disk, .. }: &Folder) -> Result<Option<Survey>, Error> {
     if index.look(|tables| tables.is_settled())? {
         return Ok(None);
     }
+    folder.are_lists_held.store(false, Relaxed);
     let (swept, pending) =
         folder.change(|tables| Ok((tables.mark_folders()?, tables.pending()?)))?;
     let (mut survey, mut lacking) = (Survey::default(), Vec::new());
@@ -330,6 +332,89 @@ impl Survey {
 }
 
 impl Folder {
+    /// Makes the pending folders that nothing is in the way of, and adds them to those that are `there`. It does not
+    /// try the keys that may be `taken`, in any case, as FUSE would remember for a second that they were.
+    fn make_places(
+        &self,
+        mut there: HashSet<String>,
+        taken: &HashSet<String>,
+    ) -> Result<(Places, HashSet<String>), Error> {
+        let (mut places, mut touched) = (Places::new(), BTreeSet::new());
+        for (key, item) in self.index.look(|tables| tables.pending())? {
+            let has_folder = parent(&key).is_empty() || there.contains(parent(&key));
+            match item.filter(|_| has_folder && !taken.contains(&key.to_lowercase())) {
+                Some(Item::File(link)) => {
+                    places.entry((within_top(&key).to_owned(), link)).or_default().push(key);
+                }
+                // One that cannot be made is tried again once all that is wrong has gone.
+                Some(_) if !there.contains(&key) && self.disk.make_folder(&key).is_ok() => {
+                    touched.insert(self.disk.path(parent(&key)));
+                    there.insert(key);
+                }
+                _ => {}
+            }
+        }
+        sync(touched).map(|()| (places, there))
+    }
+
+    /// Gives the files on the shelf that had the path of one of `files`, each with that key and link. Gives another
+    /// that has each one's bytes too, by the start of its slot's name.
+    #[expect(clippy::type_complexity)]
+    fn search_shelf(
+        &self,
+        files: Files,
+    ) -> Result<(Vec<(PathBuf, String, FileLink)>, HashMap<String, PathBuf>, Files), Error> {
+        let (disk, slots) = (&self.disk, self.disk.slots()?);
+        let (mut claimed, mut others, mut by_path) = (Vec::new(), HashMap::new(), HashMap::new());
+        let starts = files.iter().take_while(|_| !slots.is_empty());
+        let starts = Vec::from_iter(starts.map(|(_, link)| start_of_slots(link)));
+        let own = files
+            .iter()
+            .zip(&starts)
+            .map(|((key, it), _)| disk.slot_for(&disk.path(key), Some(it)));
+        let own = HashMap::<_, _>::from_iter(own.zip(&files));
+        for start in BTreeSet::from_iter(&starts) {
+            for slot in slots.range(start.clone()..).take_while(|slot| slot.starts_with(start)) {
+                let Some(path) = disk.on_shelf(slot)? else { continue };
+                let had = match own.get(slot) {
+                    Some((key, _)) => key.clone(),
+                    None => disk.key_on_shelf(slot, &path),
+                };
+                let place = by_path.entry((start, within_top(&had).to_owned()));
+                place.or_insert_with(BTreeMap::new).insert(had, path);
+            }
+        }
+        // Each has the first right to its own.
+        let mut unclaimed = Vec::new();
+        for (file @ (key, link), start) in files.iter().zip(&starts) {
+            let place = (start, within_top(key).to_owned());
+            match by_path.get_mut(&place).and_then(|paths| paths.remove(key)) {
+                Some(path) => claimed.push((path, key.clone(), link.clone())),
+                None => unclaimed.push((file, place)),
+            }
+        }
+        for ((key, link), place) in unclaimed {
+            let found = by_path.get_mut(&place).and_then(BTreeMap::pop_first);
+            claimed.extend(found.map(|(_, path)| (path, key.clone(), link.clone())));
+        }
+        for ((start, _), mut paths) in by_path {
+            others.extend(paths.pop_first().map(|(_, path)| (start.clone(), path)));
+        }
+        drop(own);
+        Ok((claimed, others, files))
+    }
+
+    /// Comes before each move. A full disk must not keep a withdrawn file in the mirror.
+    fn hold_lists_back(&self, is_withdrawal: bool) -> Result<(), Error> {
+        if self.are_lists_held.load(Relaxed) {
+            return Ok(());
+        }
+        match lists::hold_back(self) {
+            Err(cause) if is_withdrawal && is_disk_full(&cause) => Ok(()),
+            held => held.map(|()| self.are_lists_held.store(true, Relaxed)),
+        }
+    }
+
     /// Removes the `doomed` folders, which are empty by now, and makes those that are not `there`. Gives the pending
     /// files that have their folders.
     fn settle_folders(
@@ -375,13 +460,38 @@ impl Folder {
     /// Gives the number of files that it has placed.
     fn make(&self, mut steps: Vec<Step>) -> Result<(u64, Vec<Event>), Error> {
         let (disk, mut touched, mut placed) = (&self.disk, BTreeSet::new(), 0);
+        if steps.iter().any(|it| matches!(it, Step::Place(..) | Step::Move(..) | Step::Shelve(..)))
+        {
+            let is_withdrawal = |it: &Step| matches!(it, Step::Shelve(_, _, Some(_)));
+            self.hold_lists_back(steps.iter().any(is_withdrawal))?;
+        }
+        let mut moved = |step| match step {
+            Step::Move(from, keys, mut file) => {
+                // If no key takes it, the shelf does.
+                match keys.into_iter().find(|key| disk.place(&from, key, &mut file).is_ok()) {
+                    Some(key) => {
+                        touched.extend([folder_of(&from).to_owned(), disk.path(parent(&key))]);
+                        placed += 1;
+                        Step::Keep(key, file)
+                    }
+                    None => Step::Shelve(from, Some(file.link), None),
+                }
+            }
+            step => step,
+        };
+        steps = steps.into_iter().map(&mut moved).collect();
         let shelved = Vec::from_iter(steps.iter().filter_map(|step| match step {
-            Step::Shelve(path, note) => Some((disk.slot_for(path, note.link.as_ref()), path, note)),
+            Step::Shelve(path, link, chunk) => {
+                Some((disk.slot_for(path, link.as_ref()), path, *chunk))
+            }
             _ => None,
         }));
         if !shelved.is_empty() {
-            self.change(|it| {
-                shelved.iter().try_for_each(|(slot, _, note)| it.note_shelved(slot, note))
+            self.change(|tables| {
+                let mut all = shelved.iter();
+                all.try_for_each(|(slot, path, it)| {
+                    tables.note_shelved(slot, &disk.key_of(path), *it)
+                })
             })?;
         }
         for (slot, path, _) in shelved {
@@ -390,9 +500,9 @@ impl Folder {
             touched.extend(made.chain([folder_of(path)]).map(Path::to_owned));
         }
         for step in &mut steps {
-            if let Step::Place(from, key, _) = step {
+            if let Step::Place(from, key, file) = step {
                 touched.insert(disk.path(parent(key)));
-                match disk.place(from, key) {
+                match disk.place(from, key, file) {
                     Ok(()) => placed += 1,
                     Err(cause) => *step = Step::Miss(key.clone(), cause),
                 }
@@ -412,7 +522,7 @@ impl Folder {
                         );
                     }
                     Step::Miss(key, cause) => events.push(Event::Missing(key, cause)),
-                    Step::Shelve(..) => {}
+                    Step::Move(..) | Step::Shelve(..) => {}
                 }
             }
             Ok(())

@@ -1,5 +1,6 @@
 //! Mirrors of chunks in memory. With `TMPDIR` on a disk that ignores case, these try that too.
 
+mod losses;
 mod model;
 
 use std::collections::BTreeMap;
@@ -20,6 +21,35 @@ const PLAIN: Options = Options { verify: false, erase_withdrawn: false, most_ent
 const VERIFY: Options = Options { verify: true, ..PLAIN };
 const ERASE: Options = Options { erase_withdrawn: true, ..PLAIN };
 
+/// What a test does to a mirror's disk.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Faults {
+    /// So many more changes are made, and then all fail.
+    steps_left: Option<u32>,
+    /// Whether they fail for a full disk, until the run makes room. Otherwise it is as if it had been killed.
+    fills_up: bool,
+    pub has_no_links: bool,
+}
+
+impl Faults {
+    pub fn step(&mut self) -> Result<(), Error> {
+        match &mut self.steps_left {
+            Some(0) if self.fills_up => {
+                Err(Error::at(Path::new(""))(io::ErrorKind::StorageFull.into()))
+            }
+            Some(0) => Err(Error::Closed),
+            left => {
+                *left = left.map(|it| it - 1);
+                Ok(())
+            }
+        }
+    }
+
+    pub fn make_room(&mut self) {
+        self.steps_left = self.steps_left.filter(|_| !self.fills_up);
+    }
+}
+
 /// A collection called `maps`, and a folder for its mirror.
 struct Archive {
     memory: Arc<Memory>,
@@ -31,6 +61,34 @@ struct Archive {
 fn files(top: &Path) -> Files {
     let all = if top.is_dir() { contents(top) } else { BTreeMap::new() };
     all.into_iter().filter_map(|(path, bytes)| Some((path.to_str()?.into(), bytes?))).collect()
+}
+
+fn is_within(path: &str, folder: &str) -> bool {
+    Path::new(path).starts_with(folder)
+}
+
+/// The key that the rule of `README.txt` gives for a citation, or whether the lists say that the mirror lacks it.
+fn cited(found: &Files, number: u64, path: &str) -> Result<String, bool> {
+    let text = |name| String::from_utf8_lossy(found.get(name).map_or(&[], |it| it)).into_owned();
+    let (versions, left_out) = (text("VERSIONS.csv"), text(LEFT_OUT));
+    let (absent, stops): (Vec<_>, Vec<_>) =
+        left_out.lines().partition(|it| it.starts_with("absent"));
+    let numbers = versions.lines().filter_map(|line| line.split(',').nth(1)?.parse::<u64>().ok());
+    let numbers = Vec::from_iter(numbers.filter(|it| *it >= number));
+    if numbers.first() != Some(&number)
+        || absent.iter().any(|it| it[11..] == format!("maps@{number}"))
+    {
+        return Err(true);
+    }
+    for top in numbers.iter().map(|it| format!("maps@{it}")).chain(["maps".into()]) {
+        let key = format!("{top}/{path}");
+        if found.contains_key(&key) {
+            return Ok(key);
+        } else if stops.iter().any(|line| is_within(&key, &line[11..])) {
+            return Err(true);
+        }
+    }
+    Err(false)
 }
 
 impl Archive {
@@ -65,12 +123,19 @@ impl Archive {
         link
     }
 
-    /// A run that stops dead after so many changes to the disk.
-    async fn run_for(&self, steps: i64, options: Options) -> (Result<Summary, Error>, Vec<Event>) {
+    fn newest(&self) -> Subject {
+        Subject::Collection(self.versions.last().unwrap().clone())
+    }
+
+    async fn run_with(
+        &self,
+        subject: Subject,
+        faults: Faults,
+        options: Options,
+    ) -> (Result<Summary, Error>, Vec<Event>) {
         let (mirror, events) =
             (Mirror::open(&self.dir(), Hash([1; 32])).unwrap(), Mutex::new(vec![]));
-        mirror.0.disk.steps_left.store(steps, Relaxed);
-        let subject = Subject::Collection(self.versions.last().unwrap().clone());
+        *mirror.0.disk.faults.lock().unwrap() = faults;
         let tell = |event| {
             if !matches!(event, Event::Advanced(_)) {
                 events.lock().unwrap().push(event);
@@ -83,14 +148,24 @@ impl Archive {
     }
 
     async fn run(&self, options: Options) -> (Summary, Vec<Event>) {
-        let (summary, events) = self.run_for(i64::MAX, options).await;
+        let (summary, events) = self.run_with(self.newest(), Faults::default(), options).await;
         (summary.unwrap(), events)
+    }
+
+    /// The files of its tops, and its lists.
+    fn found(&self) -> Files {
+        let mut found = files(&self.dir());
+        found.retain(|key, _| !key.starts_with(disk::NOTES));
+        found
+    }
+
+    fn forget(&self) {
+        fs::remove_file(self.dir().join(disk::NOTES).join("index")).ok();
     }
 
     /// Checks that the checksums are those of all its files, and gives them.
     fn summed(&self) -> Files {
-        let mut found = files(&self.dir());
-        found.retain(|key, _| !key.starts_with(disk::NOTES));
+        let mut found = self.found();
         let listed = String::from_utf8(found.remove("SHA256SUMS").unwrap()).unwrap();
         let sum = |bytes| data_encoding::HEXLOWER.encode(&Sha256::digest(bytes));
         let mut lines = Vec::from_iter(found.iter().map(|(key, it)| checksum_line(key, &sum(it))));

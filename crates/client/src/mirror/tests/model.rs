@@ -1,9 +1,10 @@
-//! Random edits, withdrawals, undos, outages and kills, judged by what a reader of the network gets.
+//! Random edits, withdrawals, undos, outages, lost chunks, re-foundings, full disks and kills, judged by what a reader of the network gets.
 
 use fastrand::Rng;
-use futures_util::TryStreamExt;
+use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::*;
+use crate::testing::Mishap;
 
 struct Model {
     rng: Rng,
@@ -14,10 +15,13 @@ struct Model {
     held: BTreeSet<Vec<u8>>,
     /// Whether its index has been deleted since a run last succeeded.
     has_forgotten: bool,
-}
-
-fn is_within(path: &str, folder: &str) -> bool {
-    Path::new(path).starts_with(folder)
+    /// The chunks that no node has, until they are saved again.
+    lost: BTreeSet<Address>,
+    has_no_links: bool,
+    /// The bytes that runs have named as withdrawn.
+    named: BTreeSet<Vec<u8>>,
+    /// The citations that the mirror has answered, and that have been public since.
+    answered: BTreeSet<(u64, String)>,
 }
 
 impl Model {
@@ -74,7 +78,16 @@ impl Model {
 
     async fn change(&mut self) {
         let memory = self.archive.memory.clone();
-        match self.rng.u8(..8) {
+        match self.rng.u8(..11) {
+            8 => {
+                let chunks = [(); 4].map(|()| self.any_chunk());
+                self.lost.extend(chunks.into_iter().flatten());
+            }
+            9 => self.lost.clear(),
+            10 => {
+                let version = self.rng.choice(&self.archive.versions).unwrap();
+                memory.state().taken_down.extend(version.link().top());
+            }
             0..4 => self.edit().await,
             4 | 5 => {
                 let chunks = [self.any_chunk(), self.any_chunk()];
@@ -82,7 +95,7 @@ impl Model {
             }
             6 => memory.state().taken_down.retain(|_| self.rng.bool()),
             _ if self.rng.u8(..4) == 0 => {
-                fs::remove_file(self.archive.dir().join(disk::NOTES).join("index")).ok();
+                self.archive.forget();
                 self.has_forgotten = true;
             }
             _ => {}
@@ -96,71 +109,152 @@ impl Model {
         scratch.state().chunks.keys().any(|chunk| taken_down.contains(chunk))
     }
 
-    /// One run, perhaps killed or in an outage. Whatever happens, it loses nothing.
-    async fn run(&mut self, case: &str) {
-        let (memory, rng) = (self.archive.memory.clone(), &mut self.rng);
-        let steps = if rng.u8(..5) < 2 { rng.i64(0..40) } else { i64::MAX };
-        let options = [PLAIN, PLAIN, PLAIN, PLAIN, VERIFY, ERASE][rng.usize(..6)];
-        let is_outage = rng.u8(..4) == 0;
-        if is_outage {
-            let chunks = Vec::from_iter(memory.state().chunks.keys().copied());
-            memory.state().unavailable = chunks.into_iter().filter(|_| rng.u8(..5) == 0).collect();
+    async fn is_public(&self, number: u64, path: &str) -> bool {
+        let reader = self.archive.memory.reader();
+        match reader.resolve(self.archive.versions[number as usize - 1].link(), path).await {
+            Ok(Link::File(file)) => {
+                reader.read(&file, 0..file.bytes).try_collect::<Vec<_>>().await.is_ok()
+            }
+            _ => false,
         }
-        let (summary, events) = self.archive.run_for(steps, options).await;
-        memory.state().unavailable.clear();
-        let case = &format!("{case}: {summary:?}, {events:?}").replace("xxxx", "");
+    }
 
-        let mut now = files(&self.archive.dir());
-        now.retain(|key, _| key.starts_with("maps"));
-        let now = BTreeSet::from_iter(now.into_values().chain(self.archive.shelf().into_values()));
+    /// One run, with any faults. Whatever happens, it loses nothing.
+    async fn run(&mut self, case: &str) {
+        let (memory, late) = (self.archive.memory.clone(), self.any_chunk());
+        let (rng, versions) = (&mut self.rng, &self.archive.versions);
+        let faults = Faults {
+            steps_left: (rng.u8(..5) < 2).then(|| rng.u32(0..40)),
+            fills_up: rng.u8(..3) == 0,
+            has_no_links: self.has_no_links,
+        };
+        let options = [PLAIN, PLAIN, PLAIN, PLAIN, VERIFY, ERASE][rng.usize(..6)];
+        let mut unavailable = self.lost.clone();
+        if rng.u8(..4) == 0 {
+            unavailable.extend(memory.state().chunks.keys().filter(|_| rng.u8(..5) == 0));
+        }
+        let name = versions[0].name().clone();
+        let undone =
+            (rng.u8(..10) == 0).then(|| match rng.usize(..versions.len()).checked_sub(1) {
+                Some(at) => Subject::Collection(versions[at].clone()),
+                None => Subject::Unread(name.clone(), Error::NoSuchName(name)),
+            });
+        let (is_outage, is_undone) = (!unavailable.is_empty(), undone.is_some());
+        let (at_start, calls) = {
+            let state = memory.state();
+            (state.taken_down.clone(), state.calls)
+        };
+        let withdraw = Mishap::Change(Box::new(move |state| state.taken_down.extend(late)));
+        memory.state().mishap = (rng.u8(..4) == 0).then(|| (calls + rng.usize(..30), withdraw));
+        memory.state().unavailable = unavailable;
+        let subject = undone.unwrap_or(self.archive.newest());
+        let (summary, events) = self.archive.run_with(subject, faults, options).await;
+        memory.state().unavailable.clear();
+        memory.state().mishap = None;
+        let is_overtaken = at_start != memory.state().taken_down;
+        let case = &format!("{case}: {faults:?}, {summary:?}, {events:?}").replace("xxxx", "");
+
+        let (found, shelf) = (self.archive.found(), self.archive.shelf());
+        let inside = found.iter().filter(|(key, _)| key.starts_with("maps")).map(|it| it.1.clone());
+        let inside = BTreeSet::from_iter(inside);
+        let now = BTreeSet::from_iter(inside.iter().chain(shelf.values()).cloned());
         for gone in self.held.difference(&now) {
-            let may_go = gone.is_empty() || self.is_withdrawn(gone).await;
+            let may_go =
+                gone.is_empty() || self.named.contains(gone) && self.is_withdrawn(gone).await;
             assert!(options.erase_withdrawn && may_go, "a file is lost: {case}");
         }
         self.held = now;
+        for event in &events {
+            if let Event::Shelved(_, path) = event {
+                self.named.insert(fs::read(path).unwrap());
+            }
+        }
+        self.judge_citations(&found, summary.is_ok().then_some(&inside), case).await;
+        for bytes in inside.iter().filter(|_| summary.is_ok() && !is_overtaken) {
+            // A stopped run leaves no checksums from which a new index could learn all files.
+            assert!(
+                self.has_forgotten || !self.is_withdrawn(bytes).await,
+                "a withdrawn file stays: {case}"
+            );
+        }
         match summary {
+            Ok(Summary { missing: 0, .. }) if is_undone || is_overtaken => {
+                drop(self.archive.summed())
+            }
             Ok(Summary { missing: 0, .. }) => {
-                self.judge(options, case).await;
+                self.judge(options, &events, case).await;
                 self.has_forgotten = false;
             }
-            Ok(_) => assert!(
-                is_outage && (self.has_forgotten || !self.archive.summed().is_empty()),
-                "{case}"
-            ),
-            Err(_) => assert!(steps < i64::MAX, "{case}"),
+            Ok(_) => {
+                assert!((is_outage || is_undone) && !self.archive.summed().is_empty(), "{case}")
+            }
+            Err(_) => assert!(faults.steps_left.is_some(), "{case}"),
+        }
+    }
+
+    /// After any run. One that has not been stopped has left these bytes `inside` the mirror.
+    async fn judge_citations(
+        &mut self,
+        found: &Files,
+        inside: Option<&BTreeSet<Vec<u8>>>,
+        case: &str,
+    ) {
+        for (number, state) in (1..).zip(&self.states) {
+            for (path, bytes) in state {
+                let citation = (number, path.clone());
+                let key = cited(found, number, path);
+                let case = format!("{number}/{path:.40}, {key:?}: {case}");
+                assert!(
+                    key.as_ref().map_or_else(|is_said| *is_said, |key| found[key] == *bytes),
+                    "{case}"
+                );
+                if !self.is_public(number, path).await {
+                    self.answered.remove(&citation);
+                } else if key.is_ok() {
+                    self.answered.insert(citation);
+                } else if self.answered.contains(&citation) && !self.has_forgotten {
+                    // It may have lain in another version's folder, which is withdrawn now.
+                    let mut may_leave = inside.is_none_or(|it| it.contains(bytes));
+                    for (other, state) in (1..).zip(&self.states) {
+                        may_leave |=
+                            state.get(path) == Some(bytes) && !self.is_public(other, path).await;
+                    }
+                    if may_leave && inside.is_some_and(|it| !it.contains(bytes)) {
+                        self.answered.remove(&citation);
+                    }
+                    assert!(may_leave, "a file has left: {case}");
+                }
+            }
         }
     }
 
     /// After a run that has succeeded.
-    async fn judge(&self, options: Options, case: &str) {
+    async fn judge(&self, options: Options, events: &[Event], case: &str) {
         let (archive, reader) = (&self.archive, self.archive.memory.reader());
         let (found, fresh) = (archive.summed(), TempDir::new().unwrap());
         reader.get(archive.versions.last().unwrap().link(), fresh.path(), |_| {}).await.ok();
         assert!(contents(&archive.dir().join("maps")) == contents(fresh.path()), "{case}");
 
-        let mut cited = BTreeSet::new();
+        let mut keys = BTreeSet::new();
         for (version, state) in archive.versions.iter().zip(&self.states) {
             for (path, bytes) in state {
-                let is_public = match reader.resolve(version.link(), path).await {
-                    Ok(Link::File(file)) => {
-                        reader.read(&file, 0..file.bytes).try_collect::<Vec<_>>().await.is_ok()
-                    }
-                    _ => false,
-                };
-                let key = self.by_the_rule(&found, version.number(), path);
+                let is_public = self.is_public(version.number(), path).await;
+                let key = cited(&found, version.number(), path).ok();
                 let its = key.as_ref().map(|key| &found[key]);
                 assert!(
                     its == is_public.then_some(bytes),
                     "{}/{path}, {key:?}: {case}",
                     version.root()
                 );
-                cited.extend(key);
+                keys.extend(key);
             }
         }
-        assert!(found.keys().filter(|key| key.starts_with("maps")).eq(&cited), "{case}");
+        assert!(found.keys().filter(|key| key.starts_with("maps")).eq(&keys), "{case}");
         assert!(files(&archive.dir().join(disk::NOTES).join("incoming")).is_empty(), "{case}");
-        for bytes in archive.shelf().values() {
-            assert!(!(options.erase_withdrawn && self.is_withdrawn(bytes).await), "{case}");
+        for (path, bytes) in archive.shelf() {
+            let is_new = |it: &Event| matches!(it, Event::Shelved(_, at) if at.ends_with(&path));
+            let stays = options.erase_withdrawn && self.is_withdrawn(&bytes).await;
+            assert!(!stays || events.iter().any(is_new), "{case}");
         }
 
         archive.memory.state().reads = 0;
@@ -168,29 +262,27 @@ impl Model {
         let reads = archive.memory.state().reads;
         assert_eq!((summary.placed, events.len(), reads), (0, 0, 0), "{events:?} after {case}");
     }
-
-    /// As `README.txt` says.
-    fn by_the_rule(&self, found: &Files, number: u64, path: &str) -> Option<String> {
-        let left_out = String::from_utf8(found[LEFT_OUT].clone()).unwrap();
-        let tops = (number..self.states.len() as u64).map(|it| format!("maps@{it}"));
-        for key in tops.chain(["maps".into()]).map(|top| format!("{top}/{path}")) {
-            if found.contains_key(&key) {
-                return Some(key);
-            } else if left_out.lines().any(|line| is_within(&key, &line[11..])) {
-                return None;
-            }
-        }
-        panic!("nothing is said of maps@{number}/{path}");
-    }
 }
 
 #[tokio::test]
 async fn no_edits_withdrawals_outages_and_kills_lose_a_file_or_leave_a_wrong_one() {
-    let seeds = std::env::var("MIRROR_SEEDS").map_or(24, |it| it.parse().unwrap());
+    let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
+    let (first, seeds) = (number("MIRROR_SEED", 0), number("MIRROR_SEEDS", 24));
     let run = async |seed| {
         let (rng, archive) = (Rng::with_seed(seed), Archive::new());
-        let mut model =
-            Model { rng, archive, states: Vec::new(), held: BTreeSet::new(), has_forgotten: false };
+        let (states, held, lost, named, answered) = Default::default();
+        let (has_forgotten, has_no_links) = (false, seed % 3 == 0);
+        let mut model = Model {
+            rng,
+            archive,
+            states,
+            held,
+            has_forgotten,
+            lost,
+            has_no_links,
+            named,
+            answered,
+        };
         model.edit().await;
         for round in 0..14 {
             for _ in 0..model.rng.usize(..4) {
@@ -203,9 +295,9 @@ async fn no_edits_withdrawals_outages_and_kills_lose_a_file_or_leave_a_wrong_one
         let (summary, events) = model.archive.run(PLAIN).await;
         let case = format!("seed {seed}, at the end: {events:?}");
         assert_eq!(summary, Summary { placed: summary.placed, ..Summary::default() }, "{case}");
-        model.judge(PLAIN, &case).await;
+        model.judge(PLAIN, &events, &case).await;
         let found = BTreeSet::from_iter(model.archive.summed().into_values());
         assert!(model.archive.shelf().values().all(|it| found.contains(it)), "{case}");
     };
-    stream::iter(0..seeds).for_each_concurrent(4, &run).await;
+    stream::iter(first..first + seeds).for_each_concurrent(4, &run).await;
 }
