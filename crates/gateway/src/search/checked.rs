@@ -25,8 +25,8 @@ use tantivy::{Directory, HasLen};
 
 /// Two of the blocks in which texts are stored. Their checksums take 128 MB for each TB.
 const BLOCK_BYTES: usize = 32 << 10;
-/// Goes into the seals. Change it when a text comes to give other words, and older indexes are made anew.
-const FORMAT: &str = "index 5";
+/// Goes into the seals. Change it when a tree comes to give other items or words, and older indexes are made anew.
+const FORMAT: &str = "index 6";
 
 #[derive(Clone, Debug)]
 pub(super) struct Checked {
@@ -92,6 +92,13 @@ pub(super) fn once_each<T>(query: impl FnOnce() -> T) -> T {
     let _end = End;
     COMPARED.set(Some(HashSet::new()));
     query()
+}
+
+/// Whether the process lacks open files or memory, which says nothing of an index.
+pub(super) fn is_shortage(cause: &io::Error) -> bool {
+    // ENFILE and EMFILE, which have these numbers on every Unix, and no `ErrorKind`.
+    cfg!(unix) && matches!(cause.raw_os_error(), Some(23 | 24))
+        || cause.kind() == io::ErrorKind::OutOfMemory
 }
 
 impl Notes {
@@ -181,6 +188,10 @@ impl Checked {
         self.notes.is_damaged.load(Relaxed) || !self.dir.join("meta.json").exists()
     }
 
+    pub fn open_files(&self) -> usize {
+        lock(&self.files).len()
+    }
+
     /// Gives what `open` gives, and the ranges that it has read.
     pub fn holding<T>(&self, open: impl FnOnce() -> T) -> (T, Held) {
         *lock(&self.notes.held) = Some(Held::default());
@@ -190,15 +201,25 @@ impl Checked {
 
     fn open_file(&self, name: &Path) -> io::Result<Arc<CheckedFile>> {
         let (path, notes) = (self.dir.join(name), self.notes.clone());
-        let map = self.maps.get_file_handle(name).map_err(io::Error::other)?;
+        let map = self.maps.get_file_handle(name).map_err(cause_of)?;
         let (file, len, sums) = (File::open(&path)?.into(), map.len(), OnceLock::new());
         let blocks = Blocks { path, file, len, sums, notes }.into();
         let file = Arc::new(CheckedFile { map, blocks });
         file.learn().map(|()| file)
     }
 
-    fn unreadable(&self, name: &Path, cause: impl std::fmt::Display) -> OpenReadError {
-        OpenReadError::wrap_io_error(self.notes.damaged(name, cause), self.dir.join(name))
+    fn unreadable(&self, name: &Path, cause: io::Error) -> OpenReadError {
+        let cause = if is_shortage(&cause) { cause } else { self.notes.damaged(name, cause) };
+        OpenReadError::wrap_io_error(cause, self.dir.join(name))
+    }
+}
+
+fn cause_of(error: OpenReadError) -> io::Error {
+    match error {
+        OpenReadError::IoError { io_error, .. } => {
+            Arc::try_unwrap(io_error).unwrap_or_else(io::Error::other)
+        }
+        other => io::Error::other(other),
     }
 }
 
@@ -220,12 +241,14 @@ impl Directory for Checked {
     fn atomic_read(&self, name: &Path) -> Result<Vec<u8>, OpenReadError> {
         let mut content = match self.maps.atomic_read(name) {
             absent @ Err(OpenReadError::FileDoesNotExist(_)) => return absent,
-            read => read.map_err(|cause| self.unreadable(name, cause))?,
+            read => read.map_err(|cause| self.unreadable(name, cause_of(cause)))?,
         };
         let end = content.split_off(content.iter().rposition(|it| *it == b'\n').unwrap_or(0));
         match end == seal(&content).as_bytes() {
             true => Ok(content),
-            false => Err(self.unreadable(name, "it is damaged, or of another release")),
+            false => {
+                Err(self.unreadable(name, io::Error::other("it is damaged, or of another release")))
+            }
         }
     }
 

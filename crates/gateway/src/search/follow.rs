@@ -1,19 +1,22 @@
 //! Bringing an index up to a link: noting what differs, and then reading what is due, a batch at a time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use sectionstore_client::sheets::{TABLE, Table};
 use sectionstore_client::{
-    Difference, Edit, Error, FileLink, FolderLink, Link, MAX_NESTING, Reader,
+    Difference, Edit, Error, FileLink, FolderLink, Link, MAX_NESTING, Reader, Unread,
 };
-use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{Instant, sleep, timeout};
+use tracing::warn;
 
+use super::erase::{Covered, ERASE_WITHIN};
 use super::home::Home;
-use super::index::{Change, Index, Item, State, View};
+use super::index::{Change, Index, Item, State, View, folders_above};
 use super::text::Format;
 use super::{Unsearched, blocking, in_background, paths};
 use crate::admission::Gate;
@@ -28,6 +31,10 @@ const MOST_TEXT_BYTES: u64 = 16 << 20;
 const SMALL_BYTES: u64 = 256 << 10;
 /// A commit takes some ten syncs, so it is for up to so many items, or so many bytes.
 const BATCH: (usize, u64) = (8192, 32 << 20);
+/// A batch begins no read after this time, so that a slow one gives hits, and gives up its turn.
+const BATCH_TIME: Duration = Duration::from_secs(8);
+/// How often whatever waits looks whether it still should.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// The entries of one folder that a batch lists, and what each takes in memory beside its folder's path.
 const LISTED: (usize, u64) = (8192, 400);
 /// Beyond so many, which take about 100 MiB, the index is made anew.
@@ -48,18 +55,26 @@ pub(super) struct Feed {
     gate: Arc<Gate>,
     /// Bounds the memory of all indexing.
     batches: Semaphore,
+    /// The same for erasing, which must not wait for the network.
+    erasures: Semaphore,
+    covered: tokio::sync::Mutex<Option<Arc<Covered>>>,
     paced_until: tokio::sync::Mutex<Instant>,
 }
 
 /// The one writer of an index.
 pub(super) struct Follower {
-    pub index: Arc<Index>,
+    index: Arc<Index>,
     /// None for an index in memory.
-    pub home: Option<Arc<Mutex<Home>>>,
+    home: Option<Arc<Mutex<Home>>>,
     /// The index stops growing there.
-    pub most_bytes: u64,
+    most_bytes: u64,
     /// The edition of the takedowns whose words have left the disk.
-    pub erased: Option<u64>,
+    erased: Option<u64>,
+    /// Since when erasing has failed.
+    failing: Option<Instant>,
+    /// Whether someone has searched the index since it fell behind. It then does not wait for quiet, and takes
+    /// its turns in the gateway's queue as any bulk reader does.
+    pub is_awaited: Arc<AtomicBool>,
 }
 
 pub(super) fn second() -> u64 {
@@ -67,69 +82,93 @@ pub(super) fn second() -> u64 {
 }
 
 impl Follower {
-    /// It begins no batch after `until`. Gives whether more is due.
+    pub fn new(index: Arc<Index>, most_bytes: u64, home: Option<Home>) -> Self {
+        let (home, is_awaited) = (home.map(|it| Arc::new(it.into())), Arc::default());
+        Self { index, home, most_bytes, erased: None, failing: None, is_awaited }
+    }
+
+    /// It begins no batch after `until`. Gives whether more is due. Without a `link` it only obeys the takedowns.
     pub async fn follow(
         &mut self,
         feed: &Feed,
-        link: &Link,
+        link: Option<&Link>,
         until: Instant,
     ) -> Result<bool, Problem> {
-        if let (Some(home), index) = (self.home.clone(), self.index.clone())
-            && blocking(move || home.lock().expect("nothing panics under this lock").mend(&index))
-                .await?
-        {
+        let index = self.index.clone();
+        if self.at_home(move |home| home.mend(&index)).await? {
             self.erased = None;
         }
-        if self.index.view().link.as_ref() != Some(link) {
-            let _turn = feed.batches.acquire().await;
-            self.commit(feed.differences(self.index.view(), link).await?, link).await?;
-        }
-        self.obey_takedowns(feed, link).await?;
         loop {
+            let edition = self.obey_takedowns(feed).await?;
+            let Some(link) = link else { return Ok(true) };
             let view = self.index.view();
-            let (bytes, due) =
-                blocking(move || Ok((view.bytes()?, view.due_by(second(), BATCH.0)?))).await?;
-            let is_done = due.is_empty() || bytes >= self.most_bytes;
-            if is_done || Instant::now() >= until {
-                return Ok(!is_done);
+            let is_new = view.link.as_ref() != Some(link);
+            let changes = if is_new {
+                feed.in_turn(edition, feed.differences(view, link)).await.transpose()?
+            } else {
+                let (bytes, due) =
+                    blocking(move || Ok((view.bytes()?, view.due_by(second(), BATCH.0)?))).await?;
+                let is_done = due.is_empty() || bytes >= self.most_bytes;
+                let leave = timeout(LOOK_EVERY * 4, feed.until_it_may_read(&self.is_awaited));
+                if is_done || Instant::now() >= until || leave.await.is_err() {
+                    return Ok(!is_done);
+                }
+                let read = async { Ok::<_, Problem>(feed.read(due, &self.is_awaited).await) };
+                feed.in_turn(edition, read).await.transpose()?
+            };
+            if let Some((changes, _turn)) = changes {
+                // A new version may have put a folder that is taken down in the place of one with the same names.
+                if is_new && changes.iter().any(|it| feed.puts_closed_folder(it)) {
+                    self.erased = None;
+                }
+                self.commit(changes, link).await?;
             }
-            let _turn = feed.batches.acquire().await;
-            self.commit(feed.read(due).await, link).await?;
         }
     }
 
-    /// Erases the words and the names in what has been taken down, and has what is back read again.
-    async fn obey_takedowns(&mut self, feed: &Feed, link: &Link) -> Result<(), Problem> {
-        let (deny, edition) = (feed.deny.clone(), Some(feed.deny.edition()));
-        if self.erased == edition {
-            return Ok(());
+    /// Gives the edition that it has obeyed.
+    async fn obey_takedowns(&mut self, feed: &Feed) -> Result<u64, Problem> {
+        let covered = feed.covered().await?;
+        let (edition, hash) = (covered.edition, covered.hash);
+        if self.erased != Some(edition) {
+            let (index, covered) = (self.index.clone(), covered.clone());
+            if !self.at_home(move |home| Ok(home.has_obeyed(hash))).await? {
+                let _turn = feed.erasures.acquire().await;
+                if let Err(cause) = in_background(move || covered.erase_from(&index)).await {
+                    self.give_up_erasing().await?;
+                    return Err(cause);
+                }
+            }
+            self.index.set_obeyed(edition);
+            (self.erased, self.failing) = (Some(edition), None);
         }
-        let (index, link, list) = (self.index.clone(), link.clone(), deny.clone());
-        let (view, chunks) = (index.view(), blocking(move || Ok(list.covered())).await?);
-        let (folders, chunks) = blocking(move || Ok((view.folders_with(&chunks)?, chunks))).await?;
-        let closed = feed.closed_among(folders, &link).await;
-        in_background(move || {
-            let view = index.view();
-            let back = view.taken_down()?.into_iter().filter(|it| !deny.is_gone(&it.link));
-            let mut changes = Vec::from_iter(back.map(|item| Change::Put(item, State::Due(0))));
-            let denied = view.read_from(&chunks)?.into_iter().filter(|it| deny.is_denied(&it.link));
-            let gone = denied.chain(view.read_from(&deny.withdrawn())?);
-            changes.extend(gone.map(|item| Change::Put(item, State::TakenDown)));
-            for item in closed {
-                changes.extend([
-                    Change::Remove(item.path.clone()),
-                    Change::Put(item, State::TakenDown),
-                ]);
-            }
-            if !changes.is_empty() {
-                index.commit(changes, &link)?;
-            }
-            index.look_again(edition)?;
-            if chunks.is_empty() { Ok(()) } else { index.erase() }
-        })
-        .await?;
-        self.erased = edition;
+        if covered.is_current() {
+            let note = move |home: &mut Home| {
+                home.note_obeyed(hash);
+                Ok(())
+            };
+            self.at_home(note).await?;
+        }
+        Ok(edition)
+    }
+
+    /// Erasing takes room on the disk, and deleting takes none.
+    async fn give_up_erasing(&mut self) -> Result<(), Problem> {
+        if self.failing.get_or_insert_with(Instant::now).elapsed() >= ERASE_WITHIN {
+            warn!("words that are taken down cannot be erased from an index, so it is made anew");
+            let index = self.index.clone();
+            self.at_home(move |home| home.start_anew(&index)).await?;
+        }
         Ok(())
+    }
+
+    /// Gives the default for an index in memory.
+    async fn at_home<T: Default + Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Home) -> tantivy::Result<T> + Send + 'static,
+    ) -> Result<T, Problem> {
+        let Some(home) = self.home.clone() else { return Ok(T::default()) };
+        blocking(move || work(&mut home.lock().expect("nothing panics under this lock"))).await
     }
 
     async fn commit(&self, changes: Vec<Change>, link: &Link) -> Result<(), Problem> {
@@ -161,10 +200,10 @@ fn unsearched(path: &str, start: &[u8]) -> State {
 }
 
 fn after_failure(cause: &Error) -> State {
-    match cause {
-        Error::TakenDown(_) => State::TakenDown,
-        Error::Flawed(..) => State::Named,
-        _ => State::Due(second() + RETRY_SECONDS),
+    match cause.unread() {
+        Unread::TakenDown => State::TakenDown,
+        Unread::Flawed | Unread::Absent => State::Named,
+        Unread::Missing(_) | Unread::Unknown => State::Due(second() + RETRY_SECONDS),
     }
 }
 
@@ -183,14 +222,59 @@ impl Feed {
             budget,
             gate,
             batches: Semaphore::new(2),
+            erasures: Semaphore::new(2),
+            covered: None.into(),
             paced_until: Instant::now().into(),
         }
     }
 
+    pub async fn covered(&self) -> Result<Arc<Covered>, Problem> {
+        let (mut last, deny) = (self.covered.lock().await, self.deny.clone());
+        match last.as_ref().filter(|it| it.is_current()) {
+            Some(covered) => Ok(covered.clone()),
+            None => Ok(last.insert(blocking(|| Ok(Covered::now(deny).into())).await?).clone()),
+        }
+    }
+
+    /// Gives what `work` gives, with the turn in which to commit it. It gives up once the takedowns are no longer of this
+    /// `edition`, as erasing must not wait for the network.
+    async fn in_turn<T>(
+        &self,
+        edition: u64,
+        work: impl Future<Output = Result<T, Problem>>,
+    ) -> Option<Result<(T, SemaphorePermit<'_>), Problem>> {
+        let work = async {
+            let turn = self.batches.acquire().await.map_err(|_| Error::Closed)?;
+            Ok((work.await?, turn))
+        };
+        let change = async {
+            while self.deny.edition() == edition {
+                sleep(LOOK_EVERY).await;
+            }
+        };
+        tokio::select! {
+            done = work => Some(done).filter(|_| self.deny.edition() == edition),
+            () = change => None,
+        }
+    }
+
+    fn puts_closed_folder(&self, change: &Change) -> bool {
+        let Change::Put(Item { link: link @ Link::Folder(_), .. }, _) = change else {
+            return false;
+        };
+        self.deny.is_gone(link)
+    }
+
+    async fn until_it_may_read(&self, is_awaited: &AtomicBool) {
+        while !is_awaited.load(Relaxed)
+            && timeout(LOOK_EVERY, self.gate.until_quiet()).await.is_err()
+        {}
+    }
+
     /// A burst of reads would stand before a reader's in every queue.
-    async fn give_way(&self) {
+    async fn give_way(&self, is_awaited: &AtomicBool) {
+        self.until_it_may_read(is_awaited).await;
         let mut paced_until = self.paced_until.lock().await;
-        self.gate.until_quiet().await;
         if self.budget.leased_bytes() > 0 {
             *paced_until = Instant::now() + PACE.1;
         }
@@ -215,47 +299,35 @@ impl Feed {
             Err(Error::TooDifferent(_) | Error::Flawed(..)) => return Ok(anew()),
             Err(cause) => return Err(cause.into()),
         };
-        let (unlisted, changes) = blocking(move || {
-            let paths = changes.iter().filter_map(|change| match change {
-                Change::Remove(path) => Some(path.as_str()),
-                Change::Put(..) => None,
-            });
-            Ok((view.unlisted_above(paths)?, changes))
-        })
-        .await?;
-        // Listing on by their old links would undo the changes.
-        let mut renewed = Vec::new();
-        for item in unlisted {
-            let link = match self.unfiltered.resolve(new, &item.path).await {
-                Ok(link @ Link::Folder(_)) => link,
-                // It was spelt like a folder that is still there.
-                Ok(Link::File(_)) | Err(Error::NoSuchPath(_) | Error::Flawed(..)) => {
-                    return Ok(anew());
-                }
-                Err(cause) => return Err(cause.into()),
-            };
-            renewed.push(Change::Put(Item { link, ..item }, State::Due(0)));
-        }
-        renewed.extend(changes);
-        Ok(renewed)
-    }
-
-    /// The outermost of those `folders` of `top` that are taken down. The index cannot tell, as it keeps a folder's
-    /// first link.
-    async fn closed_among(&self, folders: BTreeSet<String>, top: &Link) -> Vec<Item> {
+        let paths = changes.iter().filter_map(|change| match change {
+            Change::Remove(path) => Some(path.as_str()).filter(|it| !it.is_empty()),
+            Change::Put(..) => None,
+        });
+        let above = BTreeSet::from_iter(paths.flat_map(folders_above).map(str::to_owned));
+        let (unlisted, above) = blocking(move || Ok((view.unlisted(&above)?, above))).await?;
+        // The folders above the changes get their new links. A takedown is known by those, and listing on by the old
+        // ones would undo the changes.
+        let mut folders = BTreeMap::from_iter(above.into_iter().map(|path| (path, None)));
+        folders.extend(unlisted.into_iter().map(|item| (item.path, Some(item.after))));
         // It keeps the pages that many paths share.
-        let tree = &Edit::new(&self.reader, Some(top));
-        let look = |path: String| async move {
-            let Ok(Some(Link::Folder(folder))) = tree.get(&path).await else { return None };
-            let (link, after) = (Link::Folder(folder), String::new());
-            self.deny.is_gone(&link).then_some(Item { path, link, after })
+        let tree = &Edit::new(&self.unfiltered, Some(new));
+        let renew = |(path, after): (String, Option<String>)| async move {
+            let link = match tree.get(&path).await {
+                Ok(Some(link @ Link::Folder(_))) => link,
+                // It was spelt like a folder that is still there.
+                Ok(Some(Link::File(_)) | None) | Err(Error::Flawed(..)) => return Ok(None),
+                Err(cause) => return Err(cause),
+            };
+            let state = if after.is_some() { State::Due(0) } else { State::Named };
+            Ok(Some(Change::Put(Item { path, link, after: after.unwrap_or_default() }, state)))
         };
-        let looks = stream::iter(folders).map(look).buffer_unordered(READS_AT_ONCE);
-        looks.collect::<Vec<_>>().await.into_iter().flatten().collect()
+        let renewed = stream::iter(folders).map(renew).buffered(READS_AT_ONCE);
+        let renewed = Option::<Vec<_>>::from_iter(renewed.try_collect::<Vec<_>>().await?);
+        Ok(renewed.map_or_else(anew, |renewed| renewed.into_iter().chain(changes).collect()))
     }
 
     /// Reads as many of the `due` items as make a batch.
-    async fn read(&self, mut due: Vec<Item>) -> Vec<Change> {
+    async fn read(&self, mut due: Vec<Item>, is_awaited: &AtomicBool) -> Vec<Change> {
         let mut bytes = 0;
         due.retain(|Item { path, link, .. }| {
             let fits = bytes < BATCH.1;
@@ -265,18 +337,25 @@ impl Feed {
             };
             fits
         });
-        let read = async |item: Item| {
-            self.give_way().await;
-            match item.link.clone() {
-                link if self.deny.is_denied(&link) => vec![Change::Put(item, State::TakenDown)],
-                Link::Folder(folder) => self.list(item, folder).await,
-                Link::File(file) => {
-                    let state = self.text(&item.path, &file).await;
-                    vec![Change::Put(item, state.unwrap_or_else(|cause| after_failure(&cause)))]
-                }
+        let read = async |item: Item| match item.link.clone() {
+            link if self.deny.is_denied(&link) => vec![Change::Put(item, State::TakenDown)],
+            Link::Folder(folder) => self.list(item, folder).await,
+            Link::File(file) => {
+                let state = self.text(&item.path, &file).await;
+                vec![Change::Put(item, state.unwrap_or_else(|cause| after_failure(&cause)))]
             }
         };
-        stream::iter(due).map(read).buffer_unordered(READS_AT_ONCE).concat().await
+        let paced = stream::iter(due).then(|item| async move {
+            self.give_way(is_awaited).await;
+            item
+        });
+        paced
+            .take_until(sleep(BATCH_TIME))
+            .boxed()
+            .map(read)
+            .buffer_unordered(READS_AT_ONCE)
+            .concat()
+            .await
     }
 
     async fn list(&self, mut item: Item, folder: FolderLink) -> Vec<Change> {
@@ -388,15 +467,14 @@ mod tests {
         let feed = Feed::new(memory.reader(), Arc::default(), (budget, gate.into()));
         for batches in 0..5 {
             let index = Arc::new(Index::in_memory("").unwrap());
-            let mut follower =
-                Follower { index: index.clone(), home: None, most_bytes: u64::MAX, erased: None };
-            follower.follow(&feed, &old, Instant::now()).await.unwrap();
+            let mut follower = Follower::new(index.clone(), u64::MAX, None);
+            follower.follow(&feed, Some(&old), Instant::now()).await.unwrap();
             for _ in 0..batches {
                 let due = index.view().due_by(second(), BATCH.0).unwrap();
-                follower.commit(feed.read(due).await, &old).await.unwrap();
+                follower.commit(feed.read(due, &true.into()).await, &old).await.unwrap();
             }
             let until = Instant::now() + Duration::from_secs(3600);
-            assert!(!follower.follow(&feed, &new, until).await.unwrap());
+            assert!(!follower.follow(&feed, Some(&new), until).await.unwrap());
             let view = index.view();
             for (word, path) in [("former", kept), ("latter", corrected)] {
                 let (hits, _) = view.find("", &Phrases::parse(word).unwrap(), 10).unwrap();

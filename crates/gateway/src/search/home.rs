@@ -6,13 +6,20 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use sectionstore_client::Name;
+use sectionstore_protocol::Hash;
+use tantivy::TantivyError;
+use tantivy::directory::error::{LockError, OpenReadError, OpenWriteError};
 use tempfile::TempDir;
 use tracing::warn;
 
+use super::checked;
 use super::index::Index;
 
 /// In place of a name, for a collection that is given by its link.
 pub(super) const BY_LINK: &str = "by link";
+
+/// The file that says which takedowns the index beside it has obeyed.
+const OBEYED: &str = "obeyed";
 
 pub(super) struct Home {
     dir: Option<PathBuf>,
@@ -33,6 +40,7 @@ impl Home {
         if let Some(dir) = self.dir.clone() {
             match self.open_in(&dir, is_damaged) {
                 Ok(index) => return Ok(index),
+                Err(cause) if is_shortage(&cause) => return Err(cause),
                 Err(cause) => warn!(
                     "no index can be kept in {}, so a temporary one is made: {cause}. Give another --index-dir",
                     dir.display()
@@ -50,6 +58,9 @@ impl Home {
         }
         let (dir, damage) = (dir.join("index"), io::Error::other("it is damaged").into());
         (if is_damaged { Err(damage) } else { Index::open(&dir) }).or_else(|cause| {
+            if is_shortage(&cause) {
+                return Err(cause);
+            }
             warn!("the index in {} is made anew: {cause}", dir.display());
             if dir.exists() {
                 fs::remove_dir_all(&dir)?;
@@ -68,21 +79,81 @@ impl Home {
         index.replace(&self.open(is_damaged && self.temporary.is_none())?);
         Ok(true)
     }
+
+    /// Puts an empty one in the place of `index`.
+    pub fn start_anew(&mut self, index: &Index) -> tantivy::Result<()> {
+        index.replace(&self.open(true)?);
+        Ok(())
+    }
+
+    /// See [`has_obeyed`].
+    pub fn has_obeyed(&self, covered: Hash) -> bool {
+        self.own_dir().is_some_and(|dir| has_obeyed(dir, covered))
+    }
+
+    /// The index, as it is now, has no words of what is `covered`.
+    pub fn note_obeyed(&self, covered: Hash) {
+        if let Some(dir) = self.own_dir().filter(|dir| !has_obeyed(dir, covered)) {
+            // Without the note, the work is only done again.
+            obeyed(dir, covered).and_then(|note| fs::write(dir.join(OBEYED), note.0)).ok();
+        }
+    }
+
+    fn own_dir(&self) -> Option<&Path> {
+        self.dir.as_deref().filter(|_| self.lock.is_some() && self.temporary.is_none())
+    }
 }
 
-/// The names that have an index in `dir`, in a folder whose own name has this `start`. Unless the collection
-/// `is_by_link`, nothing would follow such an index, and it is deleted.
-pub(super) fn left_over(dir: Option<PathBuf>, start: &str, is_by_link: bool) -> Vec<Name> {
-    if let Some(old) = dir
-        .as_ref()
-        .map(|it| it.join([start, BY_LINK].concat()))
-        .filter(|it| !is_by_link && it.exists())
-        && let Ok(Some(_lock)) = try_lock(&old)
+/// The note names the last commit too, so that any later one voids it.
+fn obeyed(dir: &Path, covered: Hash) -> io::Result<Hash> {
+    Ok(Hash::of(OBEYED, &(covered, fs::read(dir.join("index").join("meta.json"))?)))
+}
+
+/// Whether the index in `dir` is known to have no words of what is `covered`.
+pub(super) fn has_obeyed(dir: &Path, covered: Hash) -> bool {
+    let is_noted = |note: Hash| fs::read(dir.join(OBEYED)).is_ok_and(|it| it == note.0);
+    obeyed(dir, covered).is_ok_and(is_noted)
+}
+
+/// Whether another gateway has the index in `dir`.
+pub(super) fn is_taken(dir: &Path) -> bool {
+    matches!(try_lock(dir), Ok(None))
+}
+
+/// Deletes the index in `dir`, unless it is in use.
+pub(super) fn delete(dir: &Path) {
+    let index = dir.join("index");
+    if index.exists()
+        && let Err(cause) =
+            try_lock(dir).and_then(|lock| lock.map_or(Ok(()), |_lock| fs::remove_dir_all(&index)))
     {
-        fs::remove_dir_all(old.join("index")).ok();
+        warn!(
+            "cannot delete {}, which may keep words that are taken down: {cause}",
+            index.display()
+        );
     }
-    let entries = dir.into_iter().flat_map(fs::read_dir).flatten().flatten();
-    entries.filter_map(|it| it.file_name().to_str()?.strip_prefix(start)?.parse().ok()).collect()
+}
+
+fn is_shortage(cause: &TantivyError) -> bool {
+    match cause {
+        TantivyError::IoError(io_error)
+        | TantivyError::LockFailure(LockError::IoError(io_error), _)
+        | TantivyError::OpenReadError(OpenReadError::IoError { io_error, .. })
+        | TantivyError::OpenWriteError(OpenWriteError::IoError { io_error, .. }) => {
+            checked::is_shortage(io_error)
+        }
+        _ => false,
+    }
+}
+
+/// The names that have an index in `dir`, in a folder whose own name has this `start`.
+pub(super) fn names_in(dir: &Path, start: &str) -> io::Result<Vec<Name>> {
+    let entries = match fs::read_dir(dir) {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => entries?.collect::<io::Result<Vec<_>>>()?,
+    };
+    let name = |it: &fs::DirEntry| it.file_name().to_str()?.strip_prefix(start)?.parse().ok();
+    Ok(entries.iter().filter(|it| it.path().join("index").exists()).filter_map(name).collect())
 }
 
 /// None if another has it.

@@ -1,4 +1,4 @@
-//! One tree's index in tantivy: an [`Item`] for each file, and for each folder that has yet to be listed.
+//! One tree's index in tantivy: an [`Item`] for each file and each folder, with its link in that tree.
 //!
 //! What is still to do is in the index too, and each commit names the link that the items add up to.
 //! So any commit can be searched, copied to another gateway, or continued after a crash.
@@ -12,6 +12,7 @@ use std::sync::{Arc, Mutex};
 use sectionstore_client::{Link, spelling};
 use sectionstore_protocol::{Address, Hash};
 use tantivy::collector::{Count, DocSetCollector, TopDocs};
+use tantivy::indexer::IndexWriterOptions;
 use tantivy::merge_policy::NoMergePolicy;
 use tantivy::query::{
     BooleanQuery, ConstScoreQuery, Occur, Query, QueryClone, RangeQuery, TermQuery, TermSetQuery,
@@ -141,7 +142,8 @@ impl Index {
     }
 
     fn writer(&self) -> Result<IndexWriter> {
-        self.view().index.writer_with_num_threads(1, WRITER_BYTES)
+        let options = IndexWriterOptions::builder().memory_budget_per_thread(WRITER_BYTES);
+        self.view().index.writer_with_options(options.num_merge_threads(1).build())
     }
 
     /// Makes all `changes` or none. The items then add up to `link`.
@@ -163,9 +165,9 @@ impl Index {
         commit.set_payload(&link.to_string());
         commit.commit()?;
         // Merging may fail, as on a full disk. The next changes must still be those from `link`.
-        self.look_again(self.view().obeyed)?;
+        self.look_again()?;
         writer.wait_merging_threads()?;
-        self.look_again(self.view().obeyed)
+        self.look_again()
     }
 
     /// Writes anew each segment that still has deleted items. Any of them may have lain in what is taken down now.
@@ -177,14 +179,19 @@ impl Index {
             writer.merge(&[segment.segment_id()]).wait()?;
             writer.garbage_collect_files().wait()?;
             writer.wait_merging_threads()?;
-            self.look_again(view.obeyed)?;
+            self.look_again()?;
         }
         Ok(())
     }
 
-    /// Has [`Self::view`] give the last commit, which has `obeyed` that edition.
-    pub fn look_again(&self, obeyed: Option<u64>) -> Result<()> {
-        let View { index, folder, top, .. } = self.view();
+    /// Its items have been judged by that `edition` of the takedowns.
+    pub fn set_obeyed(&self, edition: u64) {
+        self.0.lock().expect("nothing panics under this lock").obeyed = Some(edition);
+    }
+
+    /// Has [`Self::view`] give the last commit.
+    fn look_again(&self) -> Result<()> {
+        let View { index, folder, top, obeyed, .. } = self.view();
         self.replace(&Self(View::of(index, folder, top, obeyed)?.into()));
         Ok(())
     }
@@ -194,7 +201,7 @@ fn key(kind: &'static str, what: &(impl serde::Serialize + ?Sized)) -> Term {
     Term::from_field_bytes(KEY, &Hash::of(kind, what).0[..12])
 }
 
-fn folders_above(path: &str) -> impl Iterator<Item = &str> {
+pub(super) fn folders_above(path: &str) -> impl Iterator<Item = &str> {
     path.match_indices('/').map(|(at, _)| &path[..at]).chain([""])
 }
 
@@ -213,8 +220,7 @@ fn document(top: &str, Item { path, link, after }: &Item, state: State) -> Tanti
     if matches!(state, State::Due(_) | State::TakenDown) {
         keys.push(key("is", &spelling::canonical(path)));
     }
-    // A folder that is known to be taken down has nothing left to erase.
-    if !matches!((link, &state), (Link::Folder(_), State::TakenDown)) {
+    if matches!(link, Link::Folder(_)) {
         keys.extend(link.top().iter().map(|chunk| key("top", chunk)));
     }
     let unread = |document: &mut TantivyDocument, why: &str| {
@@ -295,6 +301,10 @@ impl View {
             && self.held.check().inspect_err(|cause| warn!("{cause}")).is_ok()
     }
 
+    pub fn open_files(&self) -> usize {
+        self.folder.as_ref().map_or(0, Checked::open_files)
+    }
+
     pub fn bytes(&self) -> Result<u64> {
         Ok(self.searcher.space_usage()?.total().get_bytes())
     }
@@ -321,10 +331,8 @@ impl View {
         self.items(self.best(&due(0, second), most)?)
     }
 
-    /// The folders above `paths` that are not yet listed to their ends.
-    pub fn unlisted_above<'a>(&self, paths: impl Iterator<Item = &'a str>) -> Result<Vec<Item>> {
-        let folders =
-            BTreeSet::from_iter(paths.filter(|it| !it.is_empty()).flat_map(folders_above));
+    /// Those of `folders`, however they are spelt, that are not yet listed to their ends.
+    pub fn unlisted(&self, folders: &BTreeSet<String>) -> Result<Vec<Item>> {
         let query = TermSetQuery::new(folders.iter().map(|it| key("is", &spelling::canonical(it))));
         self.items(self.searcher.search(&query, &DocSetCollector)?)
     }
@@ -339,16 +347,17 @@ impl View {
         self.items(self.searcher.search(&query, &DocSetCollector)?)
     }
 
-    /// The folders whose links have one of `chunks`, and those above any such item.
-    pub fn folders_with(&self, chunks: &[Address]) -> Result<BTreeSet<String>> {
+    /// The folders whose links have one of `chunks`.
+    pub fn folders_in(&self, chunks: &[Address]) -> Result<Vec<Item>> {
         let query = TermSetQuery::new(chunks.iter().map(|chunk| key("top", chunk)));
-        let mut folders = BTreeSet::new();
-        for at in self.searcher.search(&query, &DocSetCollector)? {
-            let Item { path, link, .. } = self.item(at)?.0;
-            folders.extend(folders_above(&path).map(str::to_owned));
-            folders.extend(matches!(link, Link::Folder(_)).then_some(path));
-        }
-        Ok(folders)
+        self.items(self.searcher.search(&query, &DocSetCollector)?)
+    }
+
+    /// Whether there is an item within the folder at `path`.
+    pub fn has_items_in(&self, path: &str) -> Result<bool> {
+        let query = TermQuery::new(key("under", path), IndexRecordOption::Basic);
+        // The top folder counts as its own.
+        Ok(self.searcher.search(&query, &Count)? > usize::from(path.is_empty()))
     }
 
     /// Whether all in `folder` has been read, but for what is taken down in `edition`.

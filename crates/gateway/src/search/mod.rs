@@ -1,24 +1,25 @@
 //! Finding records by their words. `journal/search.md` has the design and the times.
 //!
 //! Each name that is searched has an [`index`] on disk, which [`follow`]s its newest version. The
-//! collection's is begun before anyone asks. Any other folder gets a passing one in memory, if it is small.
+//! collection's is begun before anyone asks, and only a [`pool`] of the others is open. Any other folder gets a passing one in memory, if it is small.
 //!
 //! An index only proposes hits. Whoever shows one first follows its path as a reader would. So an index
 //! that is behind can miss a record, and says that it may, but never shows one that is taken down.
 
 mod checked;
+mod erase;
 mod follow;
 mod home;
 mod index;
 mod paths;
+mod pool;
 mod query;
 mod text;
 mod unsearched;
 mod words;
 
-use std::collections::HashMap;
 use std::convert::Infallible;
-use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -28,14 +29,16 @@ use sectionstore_protocol::Hash;
 use tantivy::DocAddress;
 pub(crate) use tantivy::snippet::Snippet;
 use tantivy::snippet::SnippetGenerator;
-use tokio::sync::{OnceCell, OwnedMutexGuard, OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{OwnedMutexGuard, OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout_at};
 use tracing::warn;
 
+use self::erase::ERASE_WITHIN;
 use self::follow::{Feed, Follower};
 use self::home::Home;
 use self::index::{Index, View};
+use self::pool::Pool;
 pub(crate) use self::text::{Format, HYPHENS};
 pub(crate) use self::unsearched::{LeftOut, Unsearched};
 pub(crate) use self::words::Phrases;
@@ -57,8 +60,6 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const MOST_PASSING_ENTRIES: u64 = 20_000;
 /// The indexes of such folders that are kept, and the size at which each stops growing.
 const PASSING: (usize, u64) = (4, 32 << 20);
-/// Where the index of a name stops growing, unless it is the collection. A few chunks can stand for any number of texts.
-const MOST_NAMED_BYTES: u64 = 8 << 30;
 /// The hits that one search looks at.
 const MOST_CANDIDATES: usize = 5000;
 /// The text in which a page of hits looks for snippets, and then the start of each further text.
@@ -70,10 +71,7 @@ pub(crate) struct Search {
     feed: Arc<Feed>,
     names: Arc<Names>,
     collection: Option<Root>,
-    /// Tells the folders of two networks apart.
-    network: Hash,
-    dir: Option<PathBuf>,
-    lasting: Mutex<HashMap<Root, Arc<OnceCell<Arc<Tree>>>>>,
+    lasting: Pool,
     /// By the folder and its path, whose words count among those of its files.
     passing: Cache<(FolderLink, String), Arc<Tree>>,
     /// Anyone can ask for a passing index, so only so many are made at once.
@@ -86,6 +84,8 @@ struct Tree {
     follower: Arc<tokio::sync::Mutex<Follower>>,
     /// Since when it has been reading without coming to an end.
     behind: Mutex<Option<Instant>>,
+    /// Its follower's.
+    is_awaited: Arc<AtomicBool>,
 }
 
 /// What an index proposes, the best first.
@@ -124,9 +124,7 @@ impl Search {
             feed: Feed::new(reader, config.deny.clone(), bounds).into(),
             names,
             collection: config.collection.clone(),
-            network,
-            dir: config.index_dir.clone(),
-            lasting: Mutex::default(),
+            lasting: Pool::new(config.index_dir.clone(), network, config.collection.clone()),
             passing: Cache::new(PASSING.0),
             passing_places: Semaphore::new(PASSING.0).into(),
             turns: Semaphore::new(SEARCHES_AT_ONCE).into(),
@@ -155,7 +153,7 @@ impl Search {
         let is_small = link.entries() <= MOST_PASSING_ENTRIES;
         let (view, path, is_current) = match root.zip(newest) {
             Some((root, newest)) if !is_small || has_folder(Some(newest.clone())).await => {
-                let tree = self.lasting(&root).await?;
+                let tree = self.lasting.for_search(&root).await?;
                 if !(has_folder(tree.index.view().link).await
                     && self.has_read(&tree, &place.path).await?)
                 {
@@ -203,30 +201,31 @@ impl Search {
         .await
     }
 
-    /// Keeps the indexes up with new versions and takedowns. Those of earlier runs too, or they would keep words
-    /// that are taken down. Only if it `reads_ahead` does it begin one.
+    /// Keeps the open indexes up with new versions, and all with the takedowns. Only if it `reads_ahead` does it begin one.
     pub async fn keep_current(&self, reads_ahead: bool) -> Infallible {
-        if let Some(collection) = self.collection.as_ref().filter(|_| reads_ahead)
-            && let Err(cause) = self.lasting(collection).await
+        // Or each start would pass for the end of all takedowns. If they do not come, the deny list counts alone.
+        self.feed.deny.current_takedowns().await.ok();
+        let has_index = |root: &Root| self.lasting.folder(root).is_some_and(|dir| dir.exists());
+        if let Some(collection) = self.collection.as_ref().filter(|it| reads_ahead || has_index(it))
+            && let Err(cause) = self.lasting.for_search(collection).await
         {
             warn!("the collection has no index: {cause}");
         }
-        let (dir, start) = (self.dir.clone(), format!("{:.8}-", self.network));
-        let is_by_link = matches!(self.collection, Some(Root::Link(_)));
-        for name in
-            blocking(move || Ok(home::left_over(dir, &start, is_by_link))).await.unwrap_or_default()
-        {
-            self.lasting(&Root::Name(name, None)).await.ok();
+        tokio::select! {
+            never = self.keep_following() => never,
+            never = self.keep_sweeping() => never,
         }
+    }
+
+    async fn keep_following(&self) -> Infallible {
         loop {
-            let lasting = self.lasting.lock().expect("nothing panics under this lock").clone();
-            let lasting = lasting
-                .iter()
-                .filter_map(|(root, tree)| Some((tree.get()?.clone(), self.newest(root)?, STINT)));
+            self.lasting.trim();
+            let lasting = self.lasting.searched().into_iter();
+            let lasting = lasting.map(|(root, tree)| (tree, self.newest(&root), STINT));
             let passing = self
                 .passing
                 .iter()
-                .map(|((folder, _), tree)| (tree, Link::Folder(folder), Duration::ZERO));
+                .map(|((folder, _), tree)| (tree, Some(Link::Folder(folder)), Duration::ZERO));
             for (tree, link, stint) in lasting.chain(passing) {
                 if let Ok(follower) = tree.follower.clone().try_lock_owned() {
                     self.follow(tree, follower, (link, stint), None);
@@ -236,31 +235,65 @@ impl Search {
         }
     }
 
+    async fn keep_sweeping(&self) -> Infallible {
+        loop {
+            if let Err(cause) = self.sweep().await {
+                warn!("closed indexes may keep words that are taken down: {cause}");
+            }
+            sleep(FOLLOW_EVERY).await;
+        }
+    }
+
+    /// Has each closed index obey the takedowns, and deletes those that have not done so in time.
+    async fn sweep(&self) -> Result<(), Problem> {
+        let (deadline, covered) = (Instant::now() + ERASE_WITHIN, self.feed.covered().await?);
+        let (Some(dir), start) = (self.lasting.dir.clone(), self.lasting.start.clone()) else {
+            return Ok(());
+        };
+        let is_by_link = matches!(self.collection, Some(Root::Link(_)));
+        let behind = blocking(move || {
+            let folder = |name: &str| dir.join([&start, name].concat());
+            // Nothing would follow it.
+            if !is_by_link {
+                home::delete(&folder(home::BY_LINK));
+            }
+            let names = if covered.is_empty() { Vec::new() } else { home::names_in(&dir, &start)? };
+            let folders = names.into_iter().map(|name| (folder(name.as_str()), name));
+            Ok(Vec::from_iter(folders.filter(|it| !home::has_obeyed(&it.0, covered.hash))))
+        });
+        for (folder, name) in behind.await? {
+            let (root, probed) = (Root::Name(name, None), folder.clone());
+            if self.lasting.is_open(&root) || blocking(move || Ok(home::is_taken(&probed))).await? {
+                continue;
+            }
+            let obey = async {
+                let tree = self.lasting.for_takedown(&root).await?;
+                let follower = tree.follower.clone().lock_owned().await;
+                let task = self.follow(tree, follower, (None, Duration::ZERO), None);
+                Ok::<_, Problem>(task.await.map_err(|_| Error::Closed)?)
+            };
+            let has_obeyed = Instant::now() < deadline
+                && matches!(timeout_at(deadline, obey).await, Ok(Ok(true)));
+            self.lasting.trim();
+            if !has_obeyed && !self.lasting.is_open(&root) {
+                warn!(
+                    "the index of {root} is deleted, as it could not be rid of a takedown in time"
+                );
+                let delete = move || {
+                    home::delete(&folder);
+                    Ok(())
+                };
+                blocking(delete).await?;
+            }
+        }
+        Ok(())
+    }
+
     fn newest(&self, root: &Root) -> Option<Link> {
         match root {
             Root::Link(link) => Some(link.clone()),
             Root::Name(name, _) => self.names.latest(name).version.map(|it| it.link().clone()),
         }
-    }
-
-    async fn lasting(&self, root: &Root) -> Result<Arc<Tree>, Problem> {
-        let cell = self
-            .lasting
-            .lock()
-            .expect("nothing panics under this lock")
-            .entry(root.clone())
-            .or_default()
-            .clone();
-        // No name has a space. A collection that is given by its link keeps its index for the next link.
-        let name = if let Root::Name(name, _) = root { name.as_str() } else { home::BY_LINK };
-        let dir = self.dir.as_ref().map(|dir| dir.join(format!("{:.8}-{name}", self.network)));
-        let most_bytes =
-            if self.collection.as_ref() == Some(root) { u64::MAX } else { MOST_NAMED_BYTES };
-        // In a task, as a reader who leaves must not leave the folder locked for the next.
-        let open = async move {
-            cell.get_or_try_init(|| blocking(move || Tree::on_disk(dir, most_bytes))).await.cloned()
-        };
-        tokio::spawn(open).await.map_err(|_| Error::Closed)?
     }
 
     async fn passing(&self, folder: FolderLink, path: &str) -> Result<View, Problem> {
@@ -290,52 +323,62 @@ impl Search {
         places: Option<&Arc<Semaphore>>,
     ) -> Result<(), Problem> {
         let deadline = tree.behind().unwrap_or_else(Instant::now) + PATIENCE;
-        let follow = async {
-            let follower = tree.follower.clone().lock_owned().await;
-            let place = places
-                .map(|it| it.clone().try_acquire_owned())
-                .transpose()
-                .map_err(|_| Problem::Busy)?;
-            self.follow(tree.clone(), follower, (link, STINT), place)
-                .await
-                .map_err(|_| Error::Closed.into())
+        tree.is_awaited.store(true, Relaxed);
+        let Ok(follower) = timeout_at(deadline, tree.follower.clone().lock_owned()).await else {
+            return Ok(());
         };
-        timeout_at(deadline, follow).await.unwrap_or(Ok(()))
+        let place = match places.cloned() {
+            Some(places) => {
+                let place = timeout_at(deadline, places.acquire_owned()).await;
+                Some(place.ok().and_then(Result::ok).ok_or(Problem::Busy)?)
+            }
+            None => None,
+        };
+        // The last stint may have caught up with an earlier link.
+        tree.is_awaited.store(true, Relaxed);
+        let task = self.follow(tree.clone(), follower, (Some(link), STINT), place);
+        match timeout_at(deadline, task).await {
+            Ok(Err(_)) => Err(Error::Closed.into()),
+            // The search goes by what the index has by now, and says whether that is all.
+            Ok(Ok(_)) | Err(_) => Ok(()),
+        }
     }
 
-    /// In a task of its own, so that no commit is left half made.
+    /// In a task of its own, so that no commit is left half made. That gives whether nothing has failed.
     fn follow(
         &self,
         tree: Arc<Tree>,
         mut follower: OwnedMutexGuard<Follower>,
-        (link, stint): (Link, Duration),
+        (link, stint): (Option<Link>, Duration),
         place: Option<OwnedSemaphorePermit>,
-    ) -> JoinHandle<()> {
+    ) -> JoinHandle<bool> {
         let (feed, now) = (self.feed.clone(), Instant::now());
-        tree.behind().get_or_insert(now);
+        if link.is_some() {
+            tree.behind().get_or_insert(now);
+        }
         tokio::spawn(async move {
-            let has_more = follower.follow(&feed, &link, now + stint).await;
-            if !has_more
-                .inspect_err(|cause| warn!("an index stays behind: {cause}"))
-                .unwrap_or(true)
-            {
-                *tree.behind() = None;
+            let has_more = follower.follow(&feed, link.as_ref(), now + stint).await;
+            match &has_more {
+                Ok(true) => {}
+                Ok(false) => {
+                    *tree.behind() = None;
+                    tree.is_awaited.store(false, Relaxed);
+                }
+                Err(cause) => warn!("an index stays behind: {cause}"),
             }
-            drop(place);
+            // The pool takes the folder for free once the tree has no other owner.
+            drop((follower, place, tree));
+            has_more.is_ok()
         })
     }
 }
 
 impl Tree {
     fn new(index: Index, most_bytes: u64, home: Option<Home>) -> Arc<Self> {
-        let (index, home) = (Arc::new(index), home.map(|it| Arc::new(it.into())));
-        let follower = Follower { index: index.clone(), home, most_bytes, erased: None };
-        Arc::new(Self { index, follower: Arc::new(follower.into()), behind: Mutex::default() })
-    }
-
-    fn on_disk(dir: Option<PathBuf>, most_bytes: u64) -> tantivy::Result<Arc<Self>> {
-        let mut home = Home::new(dir);
-        Ok(Self::new(home.open(false)?, most_bytes, Some(home)))
+        let index = Arc::new(index);
+        let follower = Follower::new(index.clone(), most_bytes, home);
+        let (is_awaited, behind) = (follower.is_awaited.clone(), Mutex::default());
+        Arc::new(Self { index, follower: Arc::new(follower.into()), behind, is_awaited })
     }
 
     fn behind(&self) -> std::sync::MutexGuard<'_, Option<Instant>> {

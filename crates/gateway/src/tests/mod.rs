@@ -6,6 +6,7 @@ mod deny;
 mod deny_file;
 mod disk;
 mod forms;
+mod indexes;
 mod kept;
 mod mirrors;
 mod names;
