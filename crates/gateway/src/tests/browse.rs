@@ -263,6 +263,7 @@ async fn a_citation_names_its_version_and_a_page_says_what_a_later_one_has_made_
     assert!(!archive.page("/c/maps@2/").await.contains("class=\"note\""));
     tokio::time::sleep(Duration::from_secs(6)).await;
     assert!(archive.page("/c/maps@2/").await.contains("cannot confirm just now"));
+    assert!(archive.page("/c/maps@1/").await.contains("cannot confirm just now"));
 }
 
 #[tokio::test(start_paused = true)]

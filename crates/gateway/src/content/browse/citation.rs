@@ -79,7 +79,12 @@ impl PageRequest<'_> {
         html! {
             p .note {
                 "This is version " (version.number()) ", and there is a later one, version " (later.number()) ". "
-                (outcome) " " a href=(url) { "Open the newest version" }
+                (outcome) " "
+                @if latest.confirmed.is_none() {
+                    "The network cannot confirm just now that version " (later.number()) " is the newest, so this "
+                    (what) " may have changed after it. "
+                }
+                a href=(url) { "Open the newest version" }
             }
         }
     }
