@@ -9,12 +9,13 @@
 //! No reader waits for a write, and one waits for a read only for a while. Whatever goes wrong here
 //! is counted, and sends the reader to the network.
 
+use std::cell::{Cell, RefCell};
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use bytesize::ByteSize;
@@ -44,6 +45,8 @@ const READS_AHEAD_AT_ONCE: usize = 8;
 const READ_WITHIN: Duration = Duration::from_millis(500);
 /// The pause after a failed write, so that a full disk costs next to no processor time.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
+/// How often it looks how much room others have left it.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// It may be absent, and then has nothing.
 pub(super) struct DiskCache(Option<OpenCache>);
@@ -61,6 +64,8 @@ struct OpenCache {
 /// What the writing thread shares with readers.
 struct CacheStore {
     dir: PathBuf,
+    /// What it leaves free on the disk, if that is more than a tenth of the room.
+    spare_bytes: u64,
     chunks: Tier,
     manifests: Tier,
     scanned: CancellationToken,
@@ -69,6 +74,8 @@ struct CacheStore {
 
 struct Tier {
     dir: PathBuf,
+    /// Its capacity on a disk with room enough.
+    most_bytes: u64,
     /// The room that each file takes.
     index: Cache<Address, u64, ByRoom, DefaultHashBuilder, ReportEvicted>,
 }
@@ -100,12 +107,17 @@ impl Lifecycle<Address, u64> for ReportEvicted {
 }
 
 impl DiskCache {
-    /// Uses up to `capacity` bytes in `dir`. What is there already is found in the background.
-    pub fn open(dir: Option<&Path>, capacity: u64, metrics: &Arc<Metrics>) -> Self {
+    /// Uses up to `capacity` bytes in `dir`, and leaves `spare_bytes` free. What is there already is found in the background.
+    pub fn open(
+        dir: Option<&Path>,
+        (capacity, spare_bytes): (u64, u64),
+        metrics: &Arc<Metrics>,
+    ) -> Self {
         Self(dir.and_then(|dir| {
             let manifest_bytes = MOST_MANIFEST_BYTES.min(capacity / 4);
             let store = Arc::new(CacheStore {
                 dir: dir.to_owned(),
+                spare_bytes,
                 // A node's `chunks` must not be taken for ours, whichever folder we are given.
                 chunks: Tier::new(dir.join("cached-chunks"), capacity - manifest_bytes),
                 manifests: Tier::new(dir.join("cached-manifests"), manifest_bytes),
@@ -253,10 +265,20 @@ impl CacheStore {
         let opened = self.lock().and_then(|lock| self.scan().map(|()| lock));
         self.scanned.cancel();
         let Ok(_lock) = opened.inspect_err(|error| self.note(&self.dir, error)) else { return };
-        for job in jobs {
-            match job {
-                CacheJob::Write { key, bytes, may_evict, .. } => self.write(key, &bytes, may_evict),
-                CacheJob::Delete(path) => self.delete(&path),
+        let mut looked = Instant::now();
+        loop {
+            match jobs.recv_timeout(LOOK_EVERY) {
+                Ok(CacheJob::Write { key, bytes, may_evict, .. }) => {
+                    self.write(key, &bytes, may_evict);
+                }
+                Ok(CacheJob::Delete(path)) => self.delete(&path),
+                Err(mpsc::RecvTimeoutError::Timeout) => {}
+                Err(mpsc::RecvTimeoutError::Disconnected) => return,
+            }
+            if looked.elapsed() >= LOOK_EVERY {
+                // A folder that has been deleted is made again by the next write.
+                self.leave_room().ok();
+                looked = Instant::now();
             }
             self.report_size();
         }
@@ -293,25 +315,44 @@ impl CacheStore {
         }
         self.leave_room()?;
         self.report_size();
+        let capacity = self.tiers().map(|tier| tier.index.capacity()).iter().sum();
+        let (dir, size) = (self.dir.display(), ByteSize(self.size()));
+        info!("the cache in {dir} holds {size} of at most {}", ByteSize(capacity));
         Ok(())
     }
 
-    /// Takes at most nine tenths of the room that the disk has for us now.
+    /// Takes at most nine tenths of the room that the disk has for us now, and gives way if that has shrunk.
     fn leave_room(&self) -> io::Result<()> {
         let disk = sectionstore_os::space(&self.dir)?;
-        let most = disk.free.saturating_add(self.size()) / 10 * 9;
-        let capacity = || self.tiers().map(|tier| tier.index.capacity()).iter().sum::<u64>();
         // Some file systems report no size at all.
-        if disk.total > 0 && most < capacity() {
-            let part = most as f64 / capacity() as f64;
-            for Tier { index, .. } in self.tiers() {
-                // No less than it holds, as this would not say what it evicts.
-                index.set_capacity(index.weight().max((index.capacity() as f64 * part) as u64));
-            }
+        if disk.total > 0 {
+            self.fit_into(disk.free.saturating_add(self.size()));
         }
-        let (dir, size, capacity) = (self.dir.display(), ByteSize(self.size()), capacity());
-        info!("the cache in {dir} holds {size} of at most {}", ByteSize(capacity));
         Ok(())
+    }
+
+    fn fit_into(&self, room: u64) {
+        let most = room.saturating_sub(self.spare_bytes.max(room / 10));
+        let wanted: u64 = self.tiers().map(|tier| tier.most_bytes).iter().sum();
+        for tier in self.tiers() {
+            let capacity = (tier.most_bytes as f64 * (most as f64 / wanted as f64).min(1.0)) as u64;
+            // The index would not say what it evicts for a lower capacity.
+            let excess = Cell::new(tier.index.weight().saturating_sub(capacity));
+            let evicted = RefCell::new(Vec::new());
+            if excess.get() > 0 {
+                // It goes through all of the index, so this frees a little more than it must.
+                excess.update(|it| it + capacity / 50);
+                tier.index.retain(|address, room| {
+                    let stays = excess.replace(excess.get().saturating_sub(*room)) == 0;
+                    evicted.borrow_mut().extend((!stays).then_some(*address));
+                    stays
+                });
+            }
+            if capacity != tier.index.capacity() {
+                tier.index.set_capacity(capacity.max(tier.index.weight()));
+            }
+            evicted.take().into_iter().for_each(|address| self.delete(&tier.path(address)));
+        }
     }
 
     fn write(&self, (address, part): FetchKey, bytes: &[u8], may_evict: bool) {
@@ -373,7 +414,8 @@ impl Tier {
             .build()
             .expect("both capacities are set");
         let hasher = DefaultHashBuilder::default();
-        Self { dir, index: Cache::with_options(options, ByRoom, hasher, ReportEvicted) }
+        let index = Cache::with_options(options, ByRoom, hasher, ReportEvicted);
+        Self { dir, most_bytes: capacity, index }
     }
 
     fn has_room(&self, room: u64) -> bool {
@@ -399,11 +441,37 @@ mod tests {
             disk.free as f64
         };
         let before = free();
-        let disk = DiskCache::open(Some(dir.path()), 1 << 55, &Arc::new(Metrics::new()));
+        let disk = DiskCache::open(Some(dir.path()), (1 << 55, 0), &Arc::new(Metrics::new()));
         disk.until_scanned().await;
         let capacity = disk.0.unwrap().store.chunks.index.capacity() as f64;
         // Others may be writing to the same disk.
         let (least, most) = (before.min(free()), before.max(free()));
         assert!((0.8 * least..0.95 * most).contains(&capacity), "{capacity} of {before}");
+    }
+
+    #[test]
+    fn it_gives_way_as_the_disk_fills_and_leaves_room_for_uploads() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = CacheStore {
+            dir: dir.path().into(),
+            spare_bytes: 2 << 20,
+            chunks: Tier::new(dir.path().join("chunks"), 64 << 20),
+            manifests: Tier::new(dir.path().join("manifests"), 0),
+            scanned: CancellationToken::new(),
+            metrics: Metrics::new().into(),
+        };
+        let chunks = Vec::from_iter((0..100).map(|number| vec![number; 64 << 10]));
+        let fill = || {
+            let key = |bytes| (Address::of_chunk(bytes), ChunkPart::Whole);
+            chunks.iter().for_each(|bytes| store.write(key(bytes), bytes, true));
+        };
+        let files =
+            || chunks.iter().filter(|it| store.chunks.path(Address::of_chunk(it)).exists()).count();
+        for (room_mib, expected) in [(64, 100..101), (6, 50..65), (1, 0..1), (64, 100..101)] {
+            store.fit_into(room_mib << 20);
+            assert!(files() < expected.end, "{} files stay in {room_mib} MiB", files());
+            fill();
+            assert!(expected.contains(&files()), "{} files in {room_mib} MiB", files());
+        }
     }
 }

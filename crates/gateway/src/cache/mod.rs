@@ -105,7 +105,9 @@ impl Cache {
         let memory = Memory::new(bytes(config.cache_mib));
         let is_on = config.cache_mib > 0 && config.disk_cache_mib > 0;
         let dir = config.cache_dir.as_deref().filter(|_| is_on);
-        let disk = DiskCache::open(dir, bytes(config.disk_cache_mib), &metrics);
+        // By default, the parts of S3's uploads lie on the same disk.
+        let spare_bytes = if config.s3.is_some() { crate::s3::spool::ROOM_BYTES } else { 0 };
+        let disk = DiskCache::open(dir, (bytes(config.disk_cache_mib), spare_bytes), &metrics);
         let allowances = Allowances::new();
         let tiers = Arc::new(Tiers { memory, disk, network, allowances, gate, metrics });
         Self { tiers, fetches: Mutex::default() }

@@ -57,7 +57,8 @@ impl S3Access for Api {
         let Signed { credentials, uri, headers, .. } =
             call.extensions_mut().get().expect("each request takes the detour");
         self.0.account(credentials.as_ref())?;
-        Ok(ensure_allowed(&name, &method, uri, headers)?)
+        ensure_allowed(&name, &method, uri, headers)?;
+        Ok(self.0.allow_body(call).await?)
     }
 }
 

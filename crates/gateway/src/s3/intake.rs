@@ -13,6 +13,7 @@ use data_encoding::{BASE64, HEXLOWER};
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
 use md5::{Digest, Md5};
+use s3s::access::S3AccessContext;
 use s3s::checksum::ChecksumHasher;
 use s3s::dto::StreamingBlob;
 use s3s::{S3Request, TrailingHeaders};
@@ -25,8 +26,9 @@ use super::Store;
 use super::backlog::Place;
 use super::checksum::{Algorithm, Checksum};
 use super::commit::Writer;
+use super::detour::Signed;
 use super::refusal::{Answer, refuse};
-use super::wire::Wire;
+use super::wire::{MOST_XML_BYTES, SHORT_BYTES, Wire};
 use crate::budget::Lease;
 
 /// S3's limit on one request.
@@ -176,10 +178,36 @@ pub(super) fn reader(pieces: Pieces) -> impl AsyncRead + Send + Unpin {
 }
 
 impl Store {
+    /// Lets the body of `call` come, if it may be long. `s3s` gathers XML before the call is made, so the keys' rights
+    /// are checked here, and the memory is reserved.
+    pub(super) async fn allow_body(&self, call: &mut S3AccessContext<'_>) -> Answer<()> {
+        let (name, bucket) = (call.s3_op().name(), call.s3_path().get_bucket_name());
+        let (name, bucket) = (name.to_owned(), bucket.unwrap_or_default().to_owned());
+        let extensions = &*call.extensions_mut();
+        let wire = extensions.get::<Arc<Wire>>().expect("each request has one");
+        let Signed { credentials, .. } = extensions.get().expect("each request takes the detour");
+        match &*name {
+            "PutObject" | "UploadPart" => wire.allow(usize::MAX, None),
+            "DeleteObjects" | "CompleteMultipartUpload" => {
+                self.writer(credentials.as_ref(), &bucket).await?;
+                let bytes = wire.most_bytes().min(MOST_XML_BYTES as u64);
+                if bytes > SHORT_BYTES as u64 {
+                    // It is held twice, in buffers that double as they grow.
+                    wire.allow(MOST_XML_BYTES, Some(self.reserve(3 * bytes).await?));
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
     /// Reserves the memory for saving a body of this `length`: the window, and the chunks that wait for it.
     pub(super) async fn lease(&self, length: u64) -> Answer<Lease> {
-        let (bytes, began) =
-            (length.min(((WINDOW_CHUNKS + 4) * self.chunk_bytes()) as u64), Instant::now());
+        self.reserve(length.min(((WINDOW_CHUNKS + 4) * self.chunk_bytes()) as u64)).await
+    }
+
+    async fn reserve(&self, bytes: u64) -> Answer<Lease> {
+        let began = Instant::now();
         loop {
             match self.budget.lease(bytes).await {
                 Err(_) if began.elapsed() < WAIT_FOR_MEMORY => {}

@@ -33,7 +33,7 @@ mod receipts;
 mod refusal;
 mod screen;
 mod snapshot;
-mod spool;
+pub(crate) mod spool;
 #[cfg(test)]
 mod tests;
 mod turns;

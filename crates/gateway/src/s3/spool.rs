@@ -28,6 +28,8 @@ const UPLOAD_FILE: &str = "upload";
 const ABANDONED_AFTER: Duration = Duration::from_secs(7 * 86_400);
 /// What parts leave free on the disk.
 const SPARE_BYTES: u64 = 256 << 20;
+/// What the cache leaves free for parts, on top of those that are there. It looks again every second.
+pub(crate) const ROOM_BYTES: u64 = SPARE_BYTES + (1 << 30);
 /// Set in a file's length, unless 0.4.0 has written it, which added no hash.
 const HASHED: u32 = 1 << 31;
 /// The addresses of a part of 5 GiB fit, in chunks of 4 KiB.

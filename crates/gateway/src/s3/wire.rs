@@ -2,7 +2,10 @@
 //!
 //! `s3s` holds each piece of an aws-chunked body in memory until it is whole, and some SDKs send all of a body as
 //! one piece. So unsigned pieces are framed anew as they come, and a stall is looked for here.
+//!
+//! It also holds all of any other body. So only a short one is read, unless the request has been [allowed](Wire::allow) more.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use axum::body::{Body, BodyDataStream, HttpBody};
@@ -13,10 +16,13 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 
 use super::refusal::{Answer, Refusal, refuse};
+use crate::budget::Lease;
 use crate::socket::STALL;
 
 /// A list of 10,000 parts with their checksums takes 2 MB.
 pub(super) const MOST_XML_BYTES: usize = 4 << 20;
+/// What any request may send. It counts among its connection's memory.
+pub(super) const SHORT_BYTES: usize = 8 << 10;
 /// A signed piece cannot be cut. SDKs sign up to 1 MiB at a time.
 const MOST_SIGNED_BYTES: usize = 8 << 20;
 /// Of the line that begins a piece.
@@ -25,6 +31,10 @@ const MOST_LINE_BYTES: usize = 1024;
 pub(super) struct Wire {
     unread: Mutex<Option<Body>>,
     is_chunked: bool,
+    /// How many more bytes may come.
+    allowed: AtomicUsize,
+    /// For the XML, until that is taken.
+    lease: Mutex<Option<Lease>>,
     /// What has come, if it is XML. `s3s` checks no checksum of that.
     xml: Option<Mutex<Vec<u8>>>,
     /// Why the body was cut off here. `s3s` would give a reason of its own.
@@ -37,6 +47,8 @@ impl Wire {
         Arc::new(Self {
             unread: Some(body).into(),
             is_chunked: payload.is_some_and(|it| it.as_bytes().starts_with(b"STREAMING-")),
+            allowed: SHORT_BYTES.into(),
+            lease: Mutex::default(),
             xml: (request.method == Method::POST).then(Mutex::default),
             refusal: OnceLock::new(),
         })
@@ -62,11 +74,23 @@ impl Wire {
         ))
     }
 
+    /// The most bytes that the body can have.
+    pub fn most_bytes(&self) -> u64 {
+        lock(&self.unread).as_ref().and_then(|body| body.size_hint().upper()).unwrap_or(u64::MAX)
+    }
+
+    /// Lets so many `bytes` come. Without a `lease`, their reader must bound what it holds.
+    pub fn allow(&self, bytes: usize, lease: Option<Lease>) {
+        self.allowed.store(bytes, Relaxed);
+        *lock(&self.lease) = lease;
+    }
+
     pub fn is_read(&self) -> bool {
         lock(&self.unread).is_none()
     }
 
     pub fn take_xml(&self) -> Vec<u8> {
+        *lock(&self.lease) = None;
         self.xml.as_ref().map(|xml| std::mem::take(&mut *lock(xml))).unwrap_or_default()
     }
 
@@ -80,10 +104,13 @@ impl Wire {
         let next =
             next.map_err(|cause| refuse!(IncompleteBody, "the body is cut short: {cause}"))?;
         let Some(bytes) = next else { return Ok(None) };
+        if self.allowed.try_update(Relaxed, Relaxed, |it| it.checked_sub(bytes.len())).is_err() {
+            return Err(refuse!(
+                MaxMessageLengthExceeded,
+                "a request has up to 4 MiB of XML if it deletes keys or completes an upload, and otherwise 8 KiB"
+            ));
+        }
         if let Some(mut xml) = self.xml.as_ref().map(lock) {
-            if xml.len() + bytes.len() > MOST_XML_BYTES {
-                return Err(refuse!(MaxMessageLengthExceeded, "a request has up to 4 MiB of XML"));
-            }
             xml.extend_from_slice(&bytes);
         }
         framing.pass(bytes).map(Some)

@@ -90,3 +90,14 @@ fn a_date_with_hyphens_is_refused_before_the_library_can_panic_on_it() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_long_body_is_not_gathered_unless_its_call_is_allowed_one() {
+    for (allowed, expected) in [(None, None), (Some(100_000), Some(100_000))] {
+        let request = Request::post("/a?delete").body(()).unwrap().into_parts().0;
+        let wire = Wire::new(&request, vec![b' '; 100_000].into());
+        allowed.inspect(|bytes| wire.allow(*bytes, None));
+        let read = wire.body().try_collect::<Vec<_>>().await.ok();
+        assert_eq!(read.map(|pieces| pieces.concat().len()), expected);
+    }
+}
