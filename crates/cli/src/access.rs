@@ -9,7 +9,7 @@ use sectionstore_client::register::Notes;
 use sectionstore_client::{Awaited, Client, Error, Grant, Ticket};
 use sectionstore_protocol::{Network, Notices, Prefix, SecretKey};
 use serde::Serialize;
-use tokio::time::Sleep;
+use tokio::time::{Sleep, sleep};
 
 use crate::console::{self, note};
 use crate::signals::Interrupts;
@@ -17,6 +17,8 @@ use crate::{secret, words};
 
 /// For the commands that only look, at which somebody waits. It outlasts a handover, or a few nodes that are behind.
 pub const SHORT_PATIENCE: Duration = Duration::from_secs(20);
+/// Enough to save the map on a sound disk.
+const HURRIED_CLOSE: Duration = Duration::from_secs(1);
 const INTERRUPTED: &str = "interrupted: run the same command again to finish";
 
 /// How a command reaches a network.
@@ -86,10 +88,12 @@ impl Access {
         number: usize,
         work: impl AsyncFnOnce(&Client) -> Result<T>,
     ) -> Result<Option<T>> {
-        let mut interrupts = Interrupts::catch()?;
-        let interrupted = async {
-            for _ in 0..number {
-                interrupts.next().await;
+        let (mut interrupts, mut count) = (Interrupts::catch()?, 0);
+        let mut interrupted = async || loop {
+            interrupts.next().await;
+            count += 1;
+            if count >= number {
+                break;
             }
         };
         let map_dir = if self.forgets { None } else { self.map_dir() };
@@ -100,10 +104,16 @@ impl Access {
         };
         let result = tokio::select! {
             result = async { explain(&client, work(&client).await).await } => result.map(Some),
-            () = interrupted => Ok(None),
+            () = interrupted() => Ok(None),
         };
         let outdated = client.outdated(result.is_err()).await.ok().flatten();
-        client.close().await;
+        // Whoever has interrupted more than once waits for no disk.
+        let is_hurried = number > 1 && matches!(result, Ok(None));
+        tokio::select! {
+            () = client.close() => {}
+            () = interrupted() => {}
+            () = sleep(HURRIED_CLOSE), if is_hurried => {}
+        }
         let Some(why) = outdated else { return result };
         let advice = format!("this program is too old ({why})");
         result.inspect(|_| note(format_args!("warning: {advice}"))).context(advice)

@@ -56,6 +56,8 @@ const TICKET_CANDIDATES: usize = 4 * TICKET_PEERS;
 const CANDIDATE_TIMEOUT: Duration = Duration::from_secs(5);
 /// For a node that has just answered, to show how its history begins.
 const BEGINNING_TIMEOUT: Duration = Duration::from_secs(2);
+/// For the disk of the saved map, which may hang. Another process may hold its lock for half of this.
+const SAVE_WITHIN: Duration = Duration::from_secs(10);
 
 /// The network as far as it answers. The two parts together tile the address space.
 #[derive(Debug)]
@@ -175,8 +177,17 @@ impl Client {
     /// Gives the last copies of saved chunks a moment to arrive, saves the map and ends the
     /// connections. Whatever clones still do ends in [`Error::Closed`].
     pub async fn close(self) {
-        if self.save_speeds().await.and_then(|()| self.send(Driver::close)).is_ok() {
-            self.commands.closed().await;
+        let close = async {
+            if self.save_speeds().await.and_then(|()| self.send(Driver::close)).is_ok() {
+                self.commands.closed().await;
+            }
+        };
+        if timeout(SAVE_WITHIN, close).await.is_err() {
+            tracing::warn!(
+                "the disk of the saved map does not answer, so the map may not be saved"
+            );
+            // A driver that has stopped needs no word.
+            self.send(Driver::close).ok();
         }
     }
 
@@ -471,11 +482,15 @@ impl Client {
         self.look(|driver| driver.machine.map().clone()).await
     }
 
-    /// Writes that map to its folder now, if it has one and has changed, and waits for the disk. A failure is logged.
-    pub async fn save_map(&self) {
-        let (done, saved) = oneshot::channel();
-        if self.send(|driver| driver.awaiting_save.push(done)).is_ok() {
-            saved.await.ok();
+    /// Ends once the next run would start from the version with this `record`, or from a later one. That map must have
+    /// had it as a name's newest. A client that saves no map has nothing to wait for.
+    pub async fn save_head(&self, record: Address) -> Result<(), Error> {
+        let (done, is_saved) = oneshot::channel();
+        self.send(move |driver| driver.save_head(record, done))?;
+        match timeout(SAVE_WITHIN, is_saved).await {
+            Ok(Ok(true)) => Ok(()),
+            Ok(Ok(false)) | Err(_) => Err(Error::MapNotSaved),
+            Ok(Err(_)) => Err(Error::Closed),
         }
     }
 

@@ -1,6 +1,5 @@
 //! The one task that owns the protocol's client, and gives it sockets, time and a disk.
 
-use sectionstore_protocol::Address;
 use std::collections::{HashMap, HashSet};
 use std::pin::pin;
 use std::sync::Arc;
@@ -12,14 +11,16 @@ use sectionstore_net::{Incoming, Reports};
 use sectionstore_protocol::client::{Client as Machine, OpId, OpOutcome, Saved};
 use sectionstore_protocol::io::{CallId, CallResult, NetOp, Progress};
 use sectionstore_protocol::lookup::{Directions, LookupError};
-use sectionstore_protocol::map::{Correction, Fork};
+use sectionstore_protocol::map::{Correction, Fork, Map};
 use sectionstore_protocol::notice::Takedowns;
 use sectionstore_protocol::wire::{Call, Refusal, Reply, Response, verify_ahead};
-use sectionstore_protocol::{Notices, Peer, Time};
+use sectionstore_protocol::{Address, Notices, Peer, Time};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{JoinSet, unconstrained};
 use tokio::time::{Instant, sleep_until, timeout_at};
+use tracing::{info, warn};
 
+use crate::Error;
 use crate::client::entropy;
 use crate::endpoints::Endpoints;
 use crate::map_file::MapFile;
@@ -70,10 +71,13 @@ pub(crate) struct Driver {
     saved_alarms: usize,
     /// Notices or an alarm, which come without proofs.
     has_unsaved_news: bool,
-    /// Gives what has been saved, which has other processes' alarms too.
-    saving: JoinSet<Saved>,
-    /// Those who wait for a save that has yet to begin.
-    pub awaiting_save: Vec<oneshot::Sender<()>>,
+    /// Gives the map with what other processes have saved, and whether that is on the disk.
+    saving: JoinSet<(Saved, Result<(), Error>)>,
+    has_failed_to_save: bool,
+    /// The records of the newest versions in the map on disk.
+    saved_heads: HashSet<Address>,
+    /// Those who wait for the save under way, and for one that has yet to begin.
+    awaiting_save: [Vec<oneshot::Sender<bool>>; 2],
     /// Those who wait for the receipts of some chunks, each with the chunks that are left.
     pub awaiting_receipts: Vec<(HashSet<Address>, oneshot::Sender<()>)>,
     closing: bool,
@@ -88,6 +92,7 @@ impl Driver {
         map_file: Option<MapFile>,
     ) -> Self {
         Self {
+            saved_heads: heads(machine.map()),
             machine,
             notices: endpoints.any().notices(),
             takedowns: Takedowns::default(),
@@ -107,7 +112,8 @@ impl Driver {
             saved_alarms: 0,
             has_unsaved_news: false,
             saving: JoinSet::new(),
-            awaiting_save: Vec::new(),
+            has_failed_to_save: false,
+            awaiting_save: Default::default(),
             awaiting_receipts: Vec::new(),
             closing: false,
         }
@@ -128,7 +134,7 @@ impl Driver {
                 self.has_unsaved_news = true;
                 self.save();
             }
-            if !self.awaiting_save.is_empty() {
+            if !self.awaiting_save[1].is_empty() {
                 self.save();
             }
             let timeout = self.machine.poll_timeout().map(|time| self.epoch + time.0);
@@ -147,10 +153,8 @@ impl Driver {
                 Some(answer) = self.asking.join_next() => {
                     self.follow_directions(answer.expect("asking does not panic"));
                 }
-                Some(saved) = self.saving.join_next() => {
-                    // It fails only as the runtime ends.
-                    saved.iter().for_each(|saved| self.machine.take_alarms(saved));
-                }
+                // It fails only as the runtime ends.
+                Some(Ok(ended)) = self.saving.join_next() => self.end_save(ended),
                 Some((id, progress)) = self.reports.1.recv() => {
                     self.machine.handle_progress(self.now(), id, progress);
                     self.take_reports();
@@ -180,9 +184,15 @@ impl Driver {
             self.receive(incoming);
             self.flush();
         }
-        self.saving.join_next().await;
+        if let Some(Ok(ended)) = self.saving.join_next().await {
+            self.end_save(ended);
+        }
         self.save();
-        tokio::join!(self.saving.join_next(), self.endpoints.close());
+        if let (Some(Ok((_, Err(cause)))), ()) =
+            tokio::join!(self.saving.join_next(), self.endpoints.close())
+        {
+            warn!("cannot save the map as {cause}");
+        }
     }
 
     pub fn close(&mut self) {
@@ -341,24 +351,51 @@ impl Driver {
         self.has_unsaved_news = true;
     }
 
+    /// Says whether the map on disk has the version with this `record`, or a later one. This client's map must have it.
+    pub fn save_head(&mut self, record: Address, done: oneshot::Sender<bool>) {
+        if self.map_file.is_none() || self.saved_heads.contains(&record) {
+            return answer(done, true);
+        }
+        // A disk may hang for ever.
+        self.awaiting_save[1].retain(|done| !done.is_closed());
+        self.awaiting_save[1].push(done);
+        self.has_unsaved_news = true;
+    }
+
     /// Starts to save the map if it may have changed, unless the last save is still under way.
     fn save(&mut self) {
         if !self.saving.is_empty() {
             return;
         }
-        // Dropping them ends their wait.
-        let waiting = std::mem::take(&mut self.awaiting_save);
+        let waiting = std::mem::take(&mut self.awaiting_save[1]);
         let proof_bytes = self.machine.stats().proof_bytes;
         if let Some(file) = self.map_file.clone()
             && !self.has_undelivered_notice
             && (proof_bytes != self.saved_proof_bytes || self.has_unsaved_news)
         {
             (self.saved_proof_bytes, self.has_unsaved_news) = (proof_bytes, false);
-            let saved = self.machine.saved();
+            self.awaiting_save[0] = waiting;
+            let mut saved = self.machine.saved();
             self.saving.spawn_blocking(move || {
-                let _until_saved = waiting;
-                file.save(saved)
+                let result = file.save(&mut saved);
+                (saved, result)
             });
+        } else {
+            waiting.into_iter().for_each(|done| answer(done, false));
+        }
+    }
+
+    fn end_save(&mut self, (saved, result): (Saved, Result<(), Error>)) {
+        self.machine.take_alarms(&saved);
+        self.awaiting_save[0].drain(..).for_each(|done| answer(done, result.is_ok()));
+        match (std::mem::replace(&mut self.has_failed_to_save, result.is_err()), &result) {
+            (false, Err(cause)) => warn!("cannot save the map as {cause}"),
+            (true, Ok(())) => info!("the map is saved again"),
+            (false, Ok(())) | (true, Err(_)) => {}
+        }
+        match result {
+            Ok(()) => self.saved_heads = heads(saved.map()),
+            Err(_) => self.has_unsaved_news = true,
         }
     }
 
@@ -374,6 +411,11 @@ impl Driver {
             false => LookupError::NoAnswer,
         }
     }
+}
+
+fn heads(map: &Map) -> HashSet<Address> {
+    let sections = map.anchors().values().filter_map(|anchor| anchor.last_seen.as_ref());
+    sections.flat_map(|section| section.collections().map(|(_, head)| head.record)).collect()
 }
 
 /// Hands over a result. If its future has been dropped meanwhile, nobody wants it.

@@ -161,6 +161,11 @@ pub enum Error {
     UntrustedMap,
     #[error("the client has been closed")]
     Closed,
+    /// Readers are told this, so only the log names the file and the cause.
+    #[error(
+        "unavailable: there is a new version, which this gateway cannot save on its disk, as its log says; try again later"
+    )]
+    MapNotSaved,
     #[error("{path:?}: {cause}")]
     Io { path: PathBuf, cause: Arc<io::Error> },
     #[error("cannot read the data to be saved: {0}")]

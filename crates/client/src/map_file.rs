@@ -9,6 +9,7 @@
 use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use sectionstore_os::durable::{Draft, create_plain_dir};
@@ -72,13 +73,10 @@ impl MapFile {
         }
     }
 
-    /// Gives `saved` with what other clients have saved. Failing costs the next run only time as a rule,
-    /// so it is no more than a warning.
-    pub fn save(&self, mut saved: Saved) -> Saved {
-        if let Err(error) = self.merge_and_replace(&mut saved) {
-            warn!("cannot save the map as {:?}: {error}", self.path);
-        }
-        saved
+    /// Adds to `saved` what other clients have saved, even if it then fails.
+    pub fn save(&self, saved: &mut Saved) -> Result<(), Error> {
+        let failed = |cause| Error::Io { path: self.path.clone(), cause: Arc::new(cause) };
+        self.merge_and_replace(saved).map_err(failed)
     }
 
     /// Speeds that cannot be read are measured again.
@@ -190,9 +188,10 @@ mod tests {
         let (mut gateway, status) = (having_seen(&[&one]), having_seen(&[&one, &other]));
         assert_eq!([&gateway, &status].map(|client| client.map().forks().count()), [0, 1]);
 
-        file.save(status.saved());
-        file.save(having_seen(&[&one, &later]).saved());
-        let merged = file.save(gateway.saved());
+        file.save(&mut status.saved()).unwrap();
+        file.save(&mut having_seen(&[&one, &later]).saved()).unwrap();
+        let mut merged = gateway.saved();
+        file.save(&mut merged).unwrap();
         let next = start(file.load().unwrap());
         assert_eq!(next.map().forks().count(), 1, "the alarm is gone");
         assert_eq!(next.map().section(&Address([0; 32])), Some(&later));
@@ -216,7 +215,7 @@ mod tests {
                 let mut map = Map::new(network);
                 map.adopt(section).unwrap();
                 let saved = (network.id(), map, Book::default(), Notices::default());
-                file.save(codec::decode(&codec::encode(&saved)).unwrap());
+                file.save(&mut codec::decode(&codec::encode(&saved)).unwrap()).unwrap();
             }
             let next = Client::new(
                 Time::default(),
@@ -237,7 +236,7 @@ mod tests {
 
         let ticket = cast.ticket();
         let saved = Client::new(Time::default(), cast.network, &ticket, None, [0; 32]).saved();
-        file.save(saved.clone());
+        file.save(&mut saved.clone()).unwrap();
         assert_eq!(codec::encode(&file.load().unwrap().unwrap()), codec::encode(&saved));
 
         let bytes = std::fs::read(&file.path).unwrap();
@@ -254,13 +253,13 @@ mod tests {
         let (cast, dir) = (Cast::new(Params::default()), tempfile::tempdir().unwrap());
         let (file, ticket) = (MapFile::new(dir.path(), &cast.network), cast.ticket());
         let saved = Client::new(Time::default(), cast.network, &ticket, None, [0; 32]).saved();
-        file.save(saved.clone());
+        file.save(&mut saved.clone()).unwrap();
         assert!(!sectionstore_os::is_private(&file.path).unwrap());
 
         // Not even root can read a link to itself.
         std::fs::remove_file(&file.path).unwrap();
         std::os::unix::fs::symlink(&file.path, &file.path).unwrap();
-        file.save(saved);
+        file.save(&mut saved.clone()).unwrap_err();
         assert!(file.path.is_symlink(), "it has been replaced");
         let refusal = crate::Client::connect(&ticket, Some(dir.path())).await.err().unwrap();
         assert!(refusal.to_string().contains("may hold a fork alarm"), "{refusal}");

@@ -63,6 +63,7 @@ impl Error {
             | Self::Closed
             | Self::Start(_)
             | Self::Ticket(_)
+            | Self::MapNotSaved
             | Self::Io { .. }
             | Self::Input(_)
             | Self::InTheWay(..)

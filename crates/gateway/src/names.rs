@@ -6,7 +6,7 @@
 //!
 //! What has been seen is ordered by its section's generation, so a name never goes backwards in the
 //! history. Its number falls only if a re-founding has undone versions. The map is saved before a new
-//! version is served, so that this holds across a crash too.
+//! version is served, so that this holds across a crash too. While that fails, its name is not served.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
@@ -48,8 +48,6 @@ const ASKED_BITS: u8 = 14;
 const FETCH_WITHIN: Duration = Duration::from_secs(2);
 /// For the first sight of a section, if most of its nodes are dark. It leaves half of a request's time for the rest.
 const FIND_WITHIN: Duration = Duration::from_secs(10);
-/// A disk that hangs must not stop new versions.
-const SAVE_WITHIN: Duration = Duration::from_secs(1);
 const RECORDS_AT_ONCE: usize = 32;
 /// Anyone can ask for a name that does not exist, so only so many such requests ask the network.
 const LOOKUPS_AT_ONCE: usize = 8;
@@ -90,6 +88,8 @@ struct LastSeen {
     version: CollectionVersion,
     generation: Generation,
     at: Instant,
+    /// Whether there is another, which the disk does not have yet.
+    is_overtaken: bool,
 }
 
 impl LastSeen {
@@ -188,6 +188,11 @@ impl Names {
         let version = match number {
             Some(number) => self.before(&latest, number).await?,
             None if is_current => latest,
+            // The last that was seen is known not to be the newest. This waits for the disk, or says why not.
+            None if self.state().seen.get(name).is_some_and(|seen| seen.is_overtaken) => {
+                let newest = Box::pin(self.newest_shared(name)).await?;
+                newest.ok_or_else(|| Error::NoSuchName(name.clone()))?
+            }
             None => return Ok(Start::Unconfirmed(Reference::new(latest.root(), &asked.path))),
         };
         Ok(at(&version.link().clone(), Some(version)))
@@ -265,7 +270,7 @@ impl Names {
         let head = section.collections().find(|(it, head)| *it == name && head.number >= number);
         if let Some((_, head)) = head {
             let version = self.reader.version(head.record).await?;
-            self.save_and_note(version, section.generation, asked).await;
+            self.save_and_note(version, section.generation, asked).await?;
         }
         Ok(())
     }
@@ -288,7 +293,7 @@ impl Names {
             Some(seen) => seen,
             None => self.reader.version(head.record).await?,
         };
-        self.save_and_note(version.clone(), section.generation, asked).await;
+        self.save_and_note(version.clone(), section.generation, asked).await?;
         Ok(Some(version))
     }
 
@@ -324,7 +329,8 @@ impl Names {
             && let Some(section) = map.section(&address)
             && section.names.get(version.name()) == Some(&version.head())
         {
-            self.save_and_note(version, section.generation, asked).await;
+            // The version is decided all the same. Its readers are told why they cannot have it yet.
+            self.save_and_note(version, section.generation, asked).await.ok();
         }
     }
 
@@ -403,8 +409,8 @@ impl Names {
         Ok(())
     }
 
-    /// Reads the records of the section's newest versions. One that cannot be read is tried next time. Gives
-    /// the heads of its collections: registers are not followed.
+    /// Reads the records of the section's newest versions. One that cannot be read or saved is tried next time.
+    /// Gives the heads of its collections: registers are not followed.
     async fn take(&self, section: &Section, asked: Instant) -> BTreeMap<Name, Head> {
         let heads: BTreeMap<_, _> =
             section.collections().map(|(name, head)| (name.clone(), *head)).collect();
@@ -423,12 +429,10 @@ impl Names {
             let moved = heads.iter().filter(|(name, head)| !is_seen(*name, head));
             Vec::from_iter(moved.map(|(_, head)| head.record))
         };
-        if !moved.is_empty() {
-            self.save_map().await;
-        }
         let all = stream::iter(moved).for_each_concurrent(RECORDS_AT_ONCE, |record| async move {
             match reader.version(record).await {
-                Ok(version) => self.note(version, section.generation, asked),
+                // The client logs why a save has failed.
+                Ok(version) => drop(self.save_and_note(version, section.generation, asked).await),
                 Err(cause) => warn!("cannot read the newest version of a name: {cause}"),
             }
         });
@@ -436,22 +440,22 @@ impl Names {
         heads
     }
 
-    async fn save_map(&self) {
-        if timeout(SAVE_WITHIN, self.client.save_map()).await.is_err() {
-            warn!("the disk of the saved map is slow, so a version is served before it is saved");
-        }
-    }
-
     async fn save_and_note(
         &self,
         version: CollectionVersion,
         generation: Generation,
         asked: Instant,
-    ) {
-        if self.state().seen.get(version.name()).is_none_or(|seen| seen.version != version) {
-            self.save_map().await;
+    ) -> Result<(), Error> {
+        match self.state().seen.get_mut(version.name()) {
+            Some(seen) if seen.version == version || seen.may_be_after(generation, asked) => {
+                return Ok(());
+            }
+            Some(seen) => seen.is_overtaken = true,
+            None => {}
         }
+        self.client.save_head(version.address()).await?;
         self.note(version, generation, asked);
+        Ok(())
     }
 
     /// Takes the version that a certified state of this generation has, unless a later one has been seen.
@@ -467,7 +471,10 @@ impl Names {
             _ => {}
         }
         let link = (self.collection_name() == Some(&name)).then(|| version.link().clone());
-        state.seen.insert(name, LastSeen { version, generation, at: Instant::now() });
+        state.seen.insert(
+            name,
+            LastSeen { version, generation, at: Instant::now(), is_overtaken: false },
+        );
         self.moved.send_modify(|collection| *collection = link.or(collection.take()));
     }
 

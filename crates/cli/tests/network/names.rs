@@ -506,22 +506,68 @@ fn a_gateway_has_saved_each_version_that_it_serves() -> Result<()> {
     let network = start("--nodes 5 --elders 4");
     let (shell, dir) = (Shell::of(&network), network.dir().join("gateways/0"));
     grant(&network, &shell, "maps")?;
-    let log = network.dir().join("logs/gateway-0.log");
-    let warnings = || fs::read_to_string(&log).unwrap().matches("saved map is slow").count();
     for text in ["first", "second", "third"] {
         shell.write("page", text);
-        let before = warnings();
         let put = shell.json("put page --into maps/page --grant maps --no-wait")?;
         let record: sectionstore_protocol::Address = put["record"].as_str().unwrap().parse()?;
         await_page(&network, &shell, "/c/maps/page", (200, text))?;
         shell.script(&format!("cat {}/*.map > saved || true", dir.display()))?;
         let saved = fs::read(shell.path("saved"))?;
-        assert!(
-            saved.windows(32).any(|it| it == record.0) || warnings() > before,
-            "the {text} version is not saved"
-        );
+        assert!(saved.windows(32).any(|it| it == record.0), "the {text} version is not saved");
     }
     Ok(())
+}
+
+/// A gateway that has served `first` as `maps/page`, and the file of its map.
+fn gateway_with_a_page() -> Result<(Network, std::path::PathBuf)> {
+    let network = start("--nodes 5 --elders 4");
+    let shell = Shell::of(&network);
+    grant(&network, &shell, "maps")?;
+    shell.write("page", "first");
+    for name in ["maps --grant maps", "sample"] {
+        shell.run(&format!("put page --no-wait --into {name}"))?;
+    }
+    await_page(&network, &shell, "/c/maps/page", (200, "first"))?;
+    await_page(&network, &shell, "/c/sample/page", (200, "first"))?;
+    let map = shell.script(&format!("ls {}/gateways/0/*.map", network.dir().display()))?.into();
+    Ok((network, map))
+}
+
+#[test]
+fn a_gateway_that_cannot_save_a_new_version_serves_neither_it_nor_the_last() -> Result<()> {
+    let (network, map) = gateway_with_a_page()?;
+    let shell = Shell::of(&network);
+    // Not even root can replace a folder. A save may come between the two steps.
+    wait_until("a folder", || {
+        Ok(fs::remove_file(&map).and_then(|()| fs::create_dir(&map)).is_ok())
+    })?;
+    shell.write("page", "second");
+    shell.run("put page --into maps --grant maps --no-wait")?;
+    for path in ["/c/maps/page", "/c/maps@2/page"] {
+        wait_until(path, || {
+            let (status, body) = fetch(&network, &shell, path)?;
+            assert_ne!(body, "second");
+            Ok(status == 503 && body.contains("cannot save"))
+        })?;
+    }
+    await_page(&network, &shell, "/c/maps@1/page", (200, "first"))?;
+    await_page(&network, &shell, "/c/sample/page", (200, "first"))?;
+    fs::remove_dir(&map)?;
+    await_page(&network, &shell, "/c/maps/page", (200, "second"))
+}
+
+#[test]
+fn a_gateway_whose_disk_hangs_ends_on_a_signal() -> Result<()> {
+    let (network, map) = gateway_with_a_page()?;
+    let shell = Shell::of(&network);
+    // A named pipe that nobody writes to hangs as such a disk does.
+    let (pipe, map) = (network.dir().join("pipe"), map.display());
+    shell.script(&format!("mkfifo {0}; mv {0} {map}", pipe.display()))?;
+    let pid = network.dev()?.gateways[0].pid;
+    shell.script(&format!("kill {pid}"))?;
+    // Its parent may not have waited for it yet.
+    let state = || fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or(") Z".into());
+    wait_until("its end", || Ok(state().contains(") Z")))
 }
 
 #[test]

@@ -67,6 +67,11 @@ pub struct Saved {
 }
 
 impl Saved {
+    /// Its map.
+    pub fn map(&self) -> &Map {
+        &self.map
+    }
+
     /// Adds what an `other` client of this machine has saved: its alarms, and whatever it has that is later.
     pub fn merge(&mut self, network: &Network, mut other: Self) {
         if !other.is_for(network) {
