@@ -1,13 +1,16 @@
-# A gateway that was killed went back a version
+# A restarted gateway went back a version
 
-**Narrowed.** Found by an independent test of the core. A gateway served `maps@2`, was killed within 10 s, and then reached only four nodes that had missed that version. It redirected `/c/maps/page` to `maps@1`.
+**Fixed.** A gateway serves no version that its saved map lacks.
 
-**Cause.** Its map was saved every 10 s.
+Found by an independent test of the core. A gateway served `maps@2`, was killed within 10 s, and then reached only four nodes that had missed that version. It redirected `/c/maps/page` to `maps@1`.
 
-**Fix.** It saves the map before it serves a new version. The first fix waited for the disk without a limit, and a test of it showed that a hung disk then stopped all names. So it waits for a second, and then logs a warning and serves the version.
+A later independent test of the gateway needed no crash. With a full disk, a gateway served a correction, was stopped cleanly, and went back. With a hung disk it never ended, not even on a second signal.
 
-**Test.** `a_gateway_has_saved_each_version_that_it_serves`.
+**Cause.** At first the map was saved every 10 s. It was then saved before each new version, but a failed save was only logged, and one that took over a second was not waited for. At its end the client waited for the disk without a limit, and no longer listened for signals.
 
-**Cost.** Each new version, also of an S3 write, waits for one synced write of the map, a second at most. That was not measured on a large map.
+**Fix.** `Client::save_head` says whether the map on disk has a version, and a gateway takes up only those that it has. Until then that name's unnumbered URLs give 503, as the last version is known to be out of date. The driver remembers which versions are on the disk. So a hung or full disk stops no other name, not even after a restart, and a slow save counts once it has ended.
+Closing waits 10 s for the disk, and a further signal ends that wait.
 
-**What is left.** It can still go back if the disk takes longer, and the crash and the partition both come before that write has ended.
+**Tests.** `a_gateway_has_saved_each_version_that_it_serves`, `a_gateway_that_cannot_save_a_new_version_serves_neither_it_nor_the_last` and `a_gateway_whose_disk_hangs_ends_on_a_signal`.
+
+**Cost.** Availability: a gateway whose `--map-dir` cannot be written to serves no new version, and takes no further S3 write to that name. Each new version waits for one synced write of the map. That was not measured on a large map.
