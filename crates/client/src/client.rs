@@ -33,6 +33,7 @@ use tokio::time::timeout;
 use crate::driver::{CancellableWork, Command, Driver, answer};
 use crate::endpoints::Endpoints;
 use crate::error::blocking;
+use crate::lag::{Lag, Turns};
 use crate::map_file::MapFile;
 use crate::patience::Patience;
 use crate::proofs::{ProofLog, Remembering};
@@ -87,6 +88,7 @@ pub struct Client {
     has_asked: Arc<OnceCell<()>>,
     had_roots_notice: bool,
     delay_micros: Arc<AtomicU64>,
+    lag: Lag,
     traffic: Traffic,
     map_file: Option<Arc<MapFile>>,
     pub(crate) scanning: Scanning,
@@ -154,7 +156,7 @@ impl Client {
         let (endpoints, proofs) = (Endpoints::new(transports), ProofLog::new(network.clone()));
         let driver = Driver::new(machine, endpoints, proofs, map_file.clone());
         let delay_micros = driver.delay_micros.clone();
-        let traffic = driver.traffic.clone();
+        let (lag, traffic) = (driver.gauge.lag.clone(), driver.traffic.clone());
         tokio::spawn(driver.run(queue));
         Ok(Self {
             cleared: Arc::default(),
@@ -164,6 +166,7 @@ impl Client {
             has_asked: Arc::default(),
             had_roots_notice,
             delay_micros,
+            lag,
             traffic,
             map_file: map_file.map(Arc::new),
             scanning,
@@ -464,8 +467,11 @@ impl Client {
                 let unconfirmed = sections.iter().map(|section| section.prefix()).collect();
                 return Ok(NetworkScan { sections, unreached: failed, unconfirmed });
             }
+            let turns = &Turns::new(self.lag.clone());
             let mut found = stream::iter(stale)
-                .map(|prefix| async move { (prefix, self.locate(prefix.first()).await) })
+                .map(
+                    |prefix| async move { (prefix, turns.take(self.locate(prefix.first())).await) },
+                )
                 .buffer_unordered(LOOKUPS_AT_ONCE);
             while let Some((prefix, result)) = found.next().await {
                 match result {
@@ -768,6 +774,10 @@ impl ChunkSource for Client {
 
     fn delay(&self) -> Option<Duration> {
         Some(Duration::from_micros(self.delay_micros.load(Relaxed)))
+    }
+
+    fn lag(&self) -> Duration {
+        self.lag.get()
     }
 
     fn read(

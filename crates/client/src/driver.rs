@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use sectionstore_net::{Incoming, Reports};
-use sectionstore_protocol::client::{Client as Machine, OpId, OpOutcome, Saved};
+use sectionstore_protocol::client::{BEHIND, Client as Machine, OpId, OpOutcome, Saved};
 use sectionstore_protocol::io::{CallId, CallResult, NetOp, Progress};
 use sectionstore_protocol::lookup::{Directions, LookupError};
 use sectionstore_protocol::map::{Correction, Fork, Map};
@@ -23,6 +23,7 @@ use tracing::{info, warn};
 use crate::Error;
 use crate::client::entropy;
 use crate::endpoints::Endpoints;
+use crate::lag::Gauge;
 use crate::map_file::MapFile;
 use crate::proofs::ProofLog;
 use crate::traffic::Traffic;
@@ -51,6 +52,7 @@ pub(crate) struct Driver {
     pub endpoints: Endpoints,
     /// The latest [`ChunkSource::delay`](crate::ChunkSource::delay), for those who cannot wait for this task.
     pub delay_micros: Arc<AtomicU64>,
+    pub gauge: Gauge,
     pub traffic: Traffic,
     notices: watch::Receiver<Notices>,
     takedowns: Takedowns,
@@ -99,6 +101,7 @@ impl Driver {
             asking: JoinSet::new(),
             endpoints,
             delay_micros: Arc::default(),
+            gauge: Gauge::default(),
             traffic: Traffic::default(),
             proofs,
             epoch: Instant::now(),
@@ -124,7 +127,10 @@ impl Driver {
         let mut next_save = self.epoch + SAVE_EVERY;
         let mut timer = pin!(sleep_until(next_save));
         while !self.closing {
-            self.endpoints.grow(Instant::now(), || entropy().ok().map(Into::into));
+            // Another thread is no help without a core for it, and would dial its nodes anew.
+            let has_cores = self.gauge.lag.get() < BEHIND;
+            self.endpoints
+                .grow(Instant::now(), || Some(entropy().ok().filter(|_| has_cores)?.into()));
             self.machine.set_time_asleep(sectionstore_os::time_asleep());
             self.flush();
             // An alarm cannot be learnt again.
@@ -139,7 +145,8 @@ impl Driver {
             }
             let timeout = self.machine.poll_timeout().map(|time| self.epoch + time.0);
             // Setting a timer may wake the thread that watches them all.
-            let deadline = timeout.map_or(next_save, |timeout| timeout.min(next_save));
+            let look = self.gauge.due(Instant::now(), !self.ops.is_empty());
+            let deadline = timeout.into_iter().chain(look).fold(next_save, Instant::min);
             if deadline != timer.deadline() {
                 timer.as_mut().reset(deadline);
             }
@@ -161,6 +168,9 @@ impl Driver {
                 }
                 () = &mut timer => {
                     self.take_results();
+                    let waited = || self.endpoints.lag().max(self.machine.delay());
+                    self.gauge.look(Instant::now(), waited);
+                    self.machine.set_lag(self.gauge.lag.get());
                     self.machine.handle_timeout(self.now());
                     if next_save <= Instant::now() {
                         next_save = Instant::now() + SAVE_EVERY;

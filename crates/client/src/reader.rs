@@ -89,6 +89,11 @@ pub trait ChunkSource: Send + Sync {
         None
     }
 
+    /// The part of that which is known to be for want of processor time. It is remembered for a few seconds.
+    fn lag(&self) -> std::time::Duration {
+        std::time::Duration::ZERO
+    }
+
     /// The chunks that it gives although no node has them yet.
     fn unsaved(&self) -> Vec<Bytes> {
         Vec::new()

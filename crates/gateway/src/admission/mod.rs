@@ -202,9 +202,9 @@ impl Gate {
             if reads < FEW_READS || wait.is_zero() && ahead == Load::default() {
                 return None;
             } else if (is_heavy || !is_newcomer) && ahead.bytes > self.budget.bytes() / part {
-                (state.window.shortage(), true)
+                (state.window.shortage(self.network.lag()), true)
             } else if wait > state.patience.of(rank.lane(), is_newcomer, is_shared) {
-                (state.window.shortage(), is_heavy)
+                (state.window.shortage(self.network.lag()), is_heavy)
             } else if reads > self.budget.leases_in_half(0) {
                 (Shortage::Memory, is_heavy)
             } else {
@@ -379,6 +379,7 @@ impl Drop for Turn<'_> {
                 state.window.note_arrival(lane, bytes, began.elapsed());
                 let is_beside_people = state.holds_heavy_reads_back();
                 state.window.note_delay(delay, is_beside_people, state.patience.is_worn_out());
+                state.window.note_lag(self.gate.network.lag());
                 state.patience.note_served(bytes);
             }
         });

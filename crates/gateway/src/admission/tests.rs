@@ -21,6 +21,7 @@ const CRAWLER: u32 = 2 << 24;
 #[derive(Default)]
 struct Signals {
     delay: Mutex<Option<Duration>>,
+    lag: Mutex<Duration>,
     bulk_wait: Mutex<Option<Duration>>,
 }
 
@@ -40,6 +41,10 @@ impl ChunkSource for Signals {
 
     fn delay(&self) -> Option<Duration> {
         *self.delay.lock().unwrap()
+    }
+
+    fn lag(&self) -> Duration {
+        *self.lag.lock().unwrap()
     }
 
     fn traffic_left(&self) -> TrafficLeft {
@@ -606,4 +611,28 @@ async fn slow_links_that_keep_up_and_chunks_that_are_missing_get_nobody_refused(
     // In a blackout half of the chunks are slow.
     let dark = |number| after(if number % 2 == 0 { 1500 } else { 200 }, Ok(()));
     assert_eq!(refused(&offer_reads(Gateway::new(), (100, 20), dark).await), 0);
+}
+
+/// Its processor takes in 32 thumbnails a second, and people ask for 100.
+#[tokio::test(start_paused = true)]
+async fn a_starved_gateway_keeps_its_own_queue_short_blames_itself_and_recovers() {
+    let gateway = &Gateway::new();
+    let visit = |number: u32| async move {
+        sleep(SECOND * number / 100).await;
+        let is_starved = number < 3000;
+        gateway.mib_per_second.set(if is_starved { 1 } else { 100 });
+        let queue = gateway.bottleneck.lock().await.saturating_duration_since(Instant::now());
+        *gateway.signals.lag.lock().unwrap() = queue.max(SECOND / 8 * u32::from(is_starved));
+        (queue, gateway.open(SCHOOL + number, THUMBNAIL).await)
+    };
+    let visits = join_all((0..4500).map(visit)).await;
+    let starved = &visits[1500..3000];
+    assert!(starved.iter().all(|(queue, _)| *queue < SECOND), "the takedowns' question waits");
+    let refusals = Vec::from_iter(starved.iter().filter_map(|(_, outcome)| outcome.err()));
+    let ends =
+        visits.iter().zip(0..).filter_map(|((_, it), at)| Some(SECOND * at / 100 + it.ok()?));
+    let served = ends.filter(|end| (15..30).contains(&end.as_secs())).count();
+    assert!(served > 15 * 32 * 9 / 10 && refusals.len() > 900, "{served} are served");
+    assert!(refusals.iter().all(|refusal| refusal.shortage == Shortage::Gateway));
+    assert!(visits[3500..].iter().all(|(_, outcome)| outcome.is_ok_and(|took| took < SECOND / 2)));
 }

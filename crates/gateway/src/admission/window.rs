@@ -2,9 +2,10 @@
 //!
 //! Past the capacity of the gateway's processor or link, or of the nodes' links, asking for more brings less: packets
 //! overflow, and every reply seems late. So further reads wait in the gateway, where waiting costs nothing and people can
-//! go first. The window is the least of three bounds:
+//! go first. The window is the least of four bounds:
 //!
 //! - One shrinks while replies are [delayed](sectionstore_client::ChunkSource::delay), and grows while it is used.
+//! - One goes below the least of that, while the gateway [lags](sectionstore_client::ChunkSource::lag) for want of a core.
 //! - One is a few MiB for each node.
 //! - While most chunks arrive late, one is what the nodes deliver in a few seconds.
 //!
@@ -32,6 +33,11 @@ const STAY_IN_AN_OVERLOAD: Duration = Duration::from_millis(350);
 const BYTES_PER_CORE: usize = 16 << 20;
 /// Four typical records.
 const LEAST_BYTES: usize = 8 << 20;
+/// The lag at which a starved gateway's window neither grows nor shrinks. The question for the takedowns takes up to ten
+/// round trips in the same queues, and must be answered in time.
+const TARGET_LAG: Duration = Duration::from_millis(500);
+/// That window still has sixteen small reads.
+const LEAST_STARVED_BYTES: usize = 1 << 20;
 /// Without any delay, the window's logarithm grows by so much a second: just after congestion, and otherwise.
 /// The first is low enough not to swing, although a change shows only 300 ms later.
 const GAINS: (f64, f64) = (0.6, 3.0);
@@ -86,6 +92,8 @@ pub(super) struct Window {
     /// The bound that follows the delay.
     by_delay: f64,
     adjusted: Instant,
+    /// The bound that follows the lag, if it is below [`LEAST_BYTES`], and when that was adjusted.
+    by_lag: Option<(f64, Instant)>,
     /// Whether it was the gateway's own delay that last narrowed it.
     was_delayed: bool,
     /// When the delay was last above the target.
@@ -118,6 +126,7 @@ impl Window {
             cores: Handle::current().metrics().num_workers(),
             by_delay: f64::INFINITY,
             adjusted: Instant::now(),
+            by_lag: None,
             was_delayed: true,
             congested: None,
             prompt: [0; 2],
@@ -174,6 +183,16 @@ impl Window {
         let factor = (gain * slack * step.as_secs_f64()).exp();
         let most = (BYTES_PER_CORE * self.cores).max(2 * self.prompt_bytes());
         self.by_delay = (self.by_delay * factor).clamp(LEAST_BYTES as f64, most as f64);
+    }
+
+    pub fn note_lag(&mut self, lag: Duration) {
+        let now = Instant::now();
+        let (bytes, step) = self.by_lag.map_or((LEAST_BYTES as f64, STEP), |it| (it.0, now - it.1));
+        let slack = (1.0 - lag.div_duration_f64(TARGET_LAG)).max(LEAST_SLACK);
+        let gain = if lag < TARGET_LAG / 2 { GAINS.1 } else { GAINS.0 };
+        let bytes = bytes * (gain * slack * step.as_secs_f64()).exp();
+        let bytes = bytes.max(LEAST_STARVED_BYTES as f64);
+        self.by_lag = (bytes < LEAST_BYTES as f64).then_some((bytes, now));
     }
 
     /// The delay that the nodes' links count as in an overload. Reads may be slow for other reasons, so this narrows the
@@ -238,10 +257,11 @@ impl Window {
     }
 
     /// What keeps the window as narrow as it is.
-    pub fn shortage(&self) -> Shortage {
+    pub fn shortage(&self, lag: Duration) -> Shortage {
         let is_full = self.prompt_bytes() as f64 >= self.by_delay * 0.9;
         let is_ours = self.slow_rate().is_none() && is_full && self.was_delayed;
-        if is_ours { Shortage::Gateway } else { Shortage::Nodes }
+        // A starved gateway's chunks arrive late too.
+        if is_ours || lag >= 2 * TARGET { Shortage::Gateway } else { Shortage::Nodes }
     }
 
     fn quiet_bytes(&self) -> usize {
@@ -258,7 +278,8 @@ impl Window {
         let by_rate =
             slow_rate.map_or(usize::MAX, |rate| (rate * LONGEST_QUEUE.as_secs_f64()) as usize);
         let by_nodes = by_rate.clamp(self.quiet_bytes(), self.budget.nodes() * BYTES_PER_NODE);
-        let bytes = by_nodes.min(self.by_delay as usize);
+        let by_lag = self.by_lag.map_or(f64::INFINITY, |(bytes, _)| bytes);
+        let bytes = by_nodes.min(self.by_delay.min(by_lag) as usize);
         let late = self.counted_late(lane, slow_rate.is_some());
         Room {
             bytes,

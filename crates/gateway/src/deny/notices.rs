@@ -8,7 +8,8 @@ use std::time::{Duration, SystemTime};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use sectionstore_client::{Client, Error, Reader};
+use sectionstore_client::{ChunkSource, Client, Error, Reader};
+use sectionstore_protocol::client::BEHIND;
 use sectionstore_protocol::notice::Takedowns;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 use tracing::{info, warn};
@@ -22,6 +23,8 @@ const ASK_EVERY: Duration = Duration::from_secs(3);
 /// Each question goes to a random place, and may wait long for a section that is down. That must
 /// not close the gateway, so while one is late, others begin this often.
 const ASK_AGAIN_EVERY: Duration = Duration::from_secs(1);
+/// If it is the gateway that makes them late, more would only be later.
+const AT_ONCE_WHILE_BEHIND: usize = 2;
 /// Enough for a lookup, and for silent nodes beside one that answers.
 const ANSWER_WITHIN: Duration = Duration::from_secs(10);
 
@@ -79,7 +82,8 @@ impl DenyList {
                 _ = turns.tick() => {
                     // Those of the saved map, and whatever the client has come by in other ways.
                     self.set_takedowns(client.takedowns().await?);
-                    if !self.denied().heard.is_within(ASK_EVERY - ASK_AGAIN_EVERY / 2) {
+                    let has_time = client.lag() < BEHIND || questions.len() < AT_ONCE_WHILE_BEHIND;
+                    if has_time && !self.denied().heard.is_within(ASK_EVERY - ASK_AGAIN_EVERY / 2) {
                         questions.push(self.ask(client));
                     }
                     let is_current = self.can_serve();

@@ -46,6 +46,8 @@ pub(super) enum OpInput {
 #[derive(Debug)]
 pub(super) struct Shared {
     pub now: Time,
+    /// See [`Client::set_lag`](super::Client::set_lag).
+    pub lag: Duration,
     pub network: Network,
     pub notices: Notices,
     pub out: Outbox,
@@ -83,6 +85,7 @@ impl Shared {
     ) -> Self {
         Self {
             now,
+            lag: Duration::ZERO,
             network,
             notices,
             out: Outbox::default(),

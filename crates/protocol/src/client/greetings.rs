@@ -78,6 +78,7 @@ impl Shared {
     pub fn greet_more(&mut self) {
         let most = if self.greetings.are_many() { AT_ONCE_OF_MANY } else { AT_ONCE };
         while self.probes.count() < most
+            && self.has_time_to_ping()
             && let Some(key) = self.greetings.waiting.pop()
         {
             if !self.probes.is_pinging(&key) {

@@ -57,6 +57,9 @@ use crate::names::StampedVersion;
 use crate::wire::Class;
 use crate::{Address, Hash, Network, Notices, Prefix, PublicKey, Ticket, Time};
 
+/// With this [lag](Client::set_lag), a client is *behind*: a home's answer takes it five times as long as it should.
+pub const BEHIND: std::time::Duration = std::time::Duration::from_millis(250);
+
 /// What a client keeps between runs. One from another network is ignored.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Saved {
@@ -245,6 +248,13 @@ impl Client {
     /// The machine has been suspended for so long in all, which `now` does not count.
     pub fn set_time_asleep(&mut self, total: std::time::Duration) {
         self.shared.resolver.set_time_asleep(total);
+    }
+
+    /// Replies now wait so long for this client's own processor. Asking more nodes would only make them later, so it is
+    /// slower to do so, and greets and probes fewer.
+    pub fn set_lag(&mut self, lag: std::time::Duration) {
+        self.shared.lag = lag;
+        self.shared.resolver.set_own_lag(lag);
     }
 
     /// The next stable contact to ask. Each gets exactly one [`Self::handle_directions`].

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::BEHIND;
 use super::cx::Shared;
 use crate::io::{CallId, Part};
 use crate::wire::Request;
@@ -15,6 +16,10 @@ use crate::{PublicKey, Time};
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// A quarter of the dials that a transport has under way. In a blackout, reads need the rest.
 const PROBES_AT_ONCE: usize = 32;
+/// Probes and greetings together, while the client is behind. A handshake costs it as much as several reads.
+const AT_ONCE_WHILE_BEHIND: usize = 2;
+/// The round trips of such a handshake and answer, each of which the lag makes longer.
+const ROUND_TRIPS: u32 = 4;
 
 #[derive(Debug)]
 struct Ping {
@@ -48,11 +53,16 @@ impl Probes {
 }
 
 impl Shared {
+    pub fn has_time_to_ping(&self) -> bool {
+        self.lag < BEHIND || self.probes.count() < AT_ONCE_WHILE_BEHIND
+    }
+
     /// Probes `key` if it is silent, and due for that.
     pub fn probe(&mut self, key: PublicKey) {
         let pings = &self.probes.pings;
         if self.speeds.is_due_a_probe(self.now, &key)
             && pings.values().filter(|ping| !ping.is_greeting).count() < PROBES_AT_ONCE
+            && self.has_time_to_ping()
             && !self.probes.is_pinging(&key)
         {
             self.ping(key, false);
@@ -65,6 +75,8 @@ impl Shared {
         if is_answered {
             self.speeds.answered(self.now, to);
             match timed_from {
+                // That time is our own.
+                Some(_) if self.lag >= BEHIND => {}
                 Some(sent) => self.speeds.learn_trip(self.now, to, self.now - sent),
                 None if is_greeting => self.ping(to, true),
                 None => {}
@@ -82,7 +94,7 @@ impl Shared {
             self.resolver.book().peer(to),
             Default::default(),
             Request::Ping,
-            TIMEOUT,
+            TIMEOUT + ROUND_TRIPS * self.lag,
         );
         self.probes
             .pings

@@ -16,7 +16,7 @@ use crate::{Address, Peer, Time};
 /// A new connection and an answer take four round trips, or 240 ms on a home link.
 const HEDGE_AFTER: Duration = Duration::from_millis(500);
 /// The same in round trips.
-const ROUND_TRIPS: u32 = 8;
+pub const ROUND_TRIPS: u32 = 8;
 /// A node that is silent for this long is given up. Nobody waits for that, thanks to the hedge.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Time for two or three paths of liars who answer just before each hedge.
@@ -53,6 +53,8 @@ struct Path {
 pub struct Walk {
     target: Address,
     starts: VecDeque<Peer>,
+    /// Those that it has begun with all stay, as it may have to widen.
+    most_starts: usize,
     paths: Vec<Path>,
     /// With their reach, or a liar could hide a node by naming it at a wrong one.
     asked: Vec<Peer>,
@@ -71,6 +73,7 @@ impl Walk {
     pub fn new(now: Time, target: Address, starts: Vec<Peer>) -> Self {
         Self {
             target,
+            most_starts: starts.len() + MAX_ASKS,
             starts: starts.into(),
             paths: Vec::new(),
             asked: Vec::new(),
@@ -93,7 +96,7 @@ impl Walk {
     pub fn prefer(&mut self, peer: Peer) {
         self.starts.retain(|start| *start != peer);
         self.starts.push_front(peer);
-        self.starts.truncate(MAX_ASKS);
+        self.starts.truncate(self.most_starts);
     }
 
     /// Takes the nodes that `hop` has named.
@@ -113,7 +116,8 @@ impl Walk {
 
     /// The next starting point; or, when none is left, the best node of the least used path.
     pub fn elsewhere(&mut self, now: Time) -> Option<Hop> {
-        if self.is_closed {
+        // A starting point must not be used up in vain, as the walk may yet widen.
+        if self.is_closed || self.asks_left == 0 {
             return None;
         }
         while let Some(start) = self.starts.pop_front() {
@@ -167,6 +171,11 @@ impl Walk {
             return Vec::new();
         }
         self.widen_at = Some(now + HEDGE_AFTER);
+        self.widen_now(now)
+    }
+
+    /// The same at once, as all whom it has asked have failed.
+    pub fn widen_now(&mut self, now: Time) -> Vec<Hop> {
         let more = WIDER_BY.min(self.starts.len());
         self.asks_left += more;
         (0..more).map_while(|_| self.elsewhere(now)).collect()

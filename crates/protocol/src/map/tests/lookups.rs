@@ -327,3 +327,40 @@ fn a_page_that_ends_after_the_founding_shows_a_new_map_as_much_and_leads_on() {
         assert_eq!((found, bench.asks), (vec![Ok(())], 2));
     }
 }
+
+/// How many calls a client's lookup makes with this `lag`, if none of 490 nodes answers in time.
+fn calls_in_silence(lag: Duration, bootstrap: &[Peer]) -> usize {
+    let past = Past::new();
+    let mut bench = Bench::new(&past, past.map(), 490);
+    bench.resolver.set_own_lag(lag);
+    bench.want(ROOT.first(), 0, Vec::new());
+    bench.resolver.take_bootstrap(bench.now, &mut bench.out, bootstrap);
+    assert_eq!(bench.run(|_, _, _| None), [Err(LookupError::NoAnswer)]);
+    bench.asks
+}
+
+#[test]
+fn a_client_that_is_behind_does_not_take_its_own_queue_for_a_lost_network() {
+    let asks = [0, 250, 2000].map(|lag| calls_in_silence(Duration::from_millis(lag), &[]));
+    assert!(asks[0] > 200 && asks[1] <= 12 && (5..=7).contains(&asks[2]), "{asks:?}");
+}
+
+#[test]
+fn a_lookup_still_widens_after_a_stable_contact_has_named_nodes() {
+    assert!(calls_in_silence(Duration::ZERO, &[peer(1000)]) > 200);
+}
+
+#[test]
+fn a_lookup_whose_calls_fail_at_once_asks_all_the_nodes_that_it_knows() {
+    let past = Past::new();
+    let mut bench = Bench::new(&past, past.map(), 200);
+    bench.want(ROOT.first(), 0, Vec::new());
+    let Bench { resolver, out, now, asks } = &mut bench;
+    while let Some(op) = out.poll_net() {
+        if let NetOp::Call { id, .. } = op {
+            *asks += 1;
+            resolver.handle_reply(*now, out, id, Err(crate::io::CallError::TimedOut));
+        }
+    }
+    assert_eq!((*asks, resolver.poll_done().unwrap().1), (200, Err(LookupError::NoAnswer)));
+}
