@@ -98,9 +98,16 @@ impl Access {
         };
         let map_dir = if self.forgets { None } else { self.map_dir() };
         let (ticket, map_dir) = (self.ticket()?, map_dir.as_deref());
-        let client = match self.is_quiet {
-            true => Client::connect_quietly(&ticket, map_dir).await?,
-            false => Client::connect_as(&ticket, map_dir, self.key.clone()).await?,
+        let connect = async {
+            match self.is_quiet {
+                true => Client::connect_quietly(&ticket, map_dir).await,
+                false => Client::connect_as(&ticket, map_dir, self.key.clone()).await,
+            }
+        };
+        // It reads the saved map, whose disk may hang.
+        let client = tokio::select! {
+            client = connect => client?,
+            () = interrupted() => return Ok(None),
         };
         let result = tokio::select! {
             result = async { explain(&client, work(&client).await).await } => result.map(Some),

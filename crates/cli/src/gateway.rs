@@ -6,10 +6,11 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use sectionstore_client::{Client, Error, Root, ensure_writes};
 use sectionstore_gateway::{Config, S3Settings, TrustedProxy, Uploads};
 use sectionstore_protocol::{Grant, Network};
+use tokio::time::sleep;
 
 use crate::access::Access;
 use crate::console::{Console, note};
@@ -20,6 +21,8 @@ use crate::words;
 pub const USUAL_PORT: u16 = 8080;
 /// Well within the minute after which a crowd of silent connections is replaced by the next.
 const GIVE_BACK_EVERY: Duration = Duration::from_secs(10);
+/// What listing the last uploads may take beyond its own limit, as their disk may hang.
+const DISK_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -147,11 +150,16 @@ impl Args {
 
     /// Sends the notes that are left at a stop. The client that served has been closed by then.
     async fn list_last(&self, Uploads { grant, notes, .. }: &Uploads) -> Result<()> {
-        if notes.waiting().await?.is_empty() {
-            return Ok(());
+        let (limit, mut interrupts) = (self.listing.limit(), Interrupts::catch()?);
+        let send = async |client: &Client| Ok(notes.send(client, grant, limit).await?);
+        let list = async {
+            if notes.waiting().await?.is_empty() { Ok(()) } else { self.access.run(send).await }
+        };
+        tokio::select! {
+            listed = list => listed,
+            () = interrupts.next() => bail!("it was interrupted"),
+            () = sleep(limit.saturating_add(DISK_PATIENCE)) => bail!("the disk of --map-dir does not answer"),
         }
-        let limit = self.listing.limit();
-        self.access.run(async |client| Ok(notes.send(client, grant, limit).await?)).await
     }
 
     /// It is checked before anything is logged, or any script is told that the gateway is up.

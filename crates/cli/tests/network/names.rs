@@ -519,7 +519,7 @@ fn a_gateway_has_saved_each_version_that_it_serves() -> Result<()> {
 }
 
 /// A gateway that has served `first` as `maps/page`, and the file of its map.
-fn gateway_with_a_page() -> Result<(Network, std::path::PathBuf)> {
+fn gateway_with_a_page() -> Result<(Network, Shell, std::path::PathBuf)> {
     let network = start("--nodes 5 --elders 4");
     let shell = Shell::of(&network);
     grant(&network, &shell, "maps")?;
@@ -530,13 +530,12 @@ fn gateway_with_a_page() -> Result<(Network, std::path::PathBuf)> {
     await_page(&network, &shell, "/c/maps/page", (200, "first"))?;
     await_page(&network, &shell, "/c/sample/page", (200, "first"))?;
     let map = shell.script(&format!("ls {}/gateways/0/*.map", network.dir().display()))?.into();
-    Ok((network, map))
+    Ok((network, shell, map))
 }
 
 #[test]
 fn a_gateway_that_cannot_save_a_new_version_serves_neither_it_nor_the_last() -> Result<()> {
-    let (network, map) = gateway_with_a_page()?;
-    let shell = Shell::of(&network);
+    let (network, shell, map) = gateway_with_a_page()?;
     // Not even root can replace a folder. A save may come between the two steps.
     wait_until("a folder", || {
         Ok(fs::remove_file(&map).and_then(|()| fs::create_dir(&map)).is_ok())
@@ -558,8 +557,7 @@ fn a_gateway_that_cannot_save_a_new_version_serves_neither_it_nor_the_last() -> 
 
 #[test]
 fn a_gateway_whose_disk_hangs_ends_on_a_signal() -> Result<()> {
-    let (network, map) = gateway_with_a_page()?;
-    let shell = Shell::of(&network);
+    let (network, shell, map) = gateway_with_a_page()?;
     // A named pipe that nobody writes to hangs as such a disk does.
     let (pipe, map) = (network.dir().join("pipe"), map.display());
     shell.script(&format!("mkfifo {0}; mv {0} {map}", pipe.display()))?;
