@@ -13,8 +13,9 @@ use sectionstore_client::Client;
 use sectionstore_protocol::Notices;
 use sectionstore_protocol::notice::{Item, List};
 
+use super::adopt;
 use super::census::Census;
-use super::{adopt, ledger};
+use super::ledger::{self, Issued};
 use crate::console::count;
 
 /// The root's list, as it is made from a ledger.
@@ -22,6 +23,8 @@ pub struct Kept {
     pub items: BTreeSet<Item>,
     /// How many invites and grants are on it.
     pub entries: usize,
+    /// Whether it also has items that a rebuilt ledger has taken from an earlier list, which do not say what they are.
+    pub has_unknown: bool,
     /// How many have found no room.
     pub left_out: usize,
 }
@@ -30,16 +33,16 @@ pub struct Kept {
 type Rank = Reverse<(bool, bool, usize)>;
 
 impl Kept {
-    /// Chooses at most `room` items from the ledger in `dir`, which may not know all that is `revoked`. Its
-    /// memory does not grow with the ledger.
+    /// Chooses at most `room` items from the ledger in `dir` and `more` lines, which may not know all that is
+    /// `revoked`. Its memory does not grow with the ledger.
     pub fn choose(
-        dir: &Path,
+        (dir, more): (&Path, &[Issued]),
         in_use: &Census,
         revoked: &BTreeSet<Item>,
         room: usize,
     ) -> Result<Self> {
         let (mut all, mut line, mut left_out) = (HashMap::new(), 0, 0);
-        ledger::scan(dir, |entry| {
+        let mut take = |entry: Issued| {
             let item = entry.item();
             line += 1;
             // Whoever has the old key can work out this grant's secret. The new key adopts under its own.
@@ -49,30 +52,38 @@ impl Kept {
                 all.remove(&item);
             } else {
                 let rank = Reverse((entry.kind == "grant", in_use.found.contains_key(&item), line));
-                all.insert(item, (rank, entry.kept_by()?));
+                all.insert(item, (rank, entry.kept_by()?, entry.kind != "unknown"));
             }
             if all.len() > room + room / 2 {
                 // With some to spare, as later lines may revoke what is ahead now.
                 left_out += trim(&mut all, 2 * room);
             }
             Ok(())
-        })?;
+        };
+        ledger::scan(dir, &mut take)?;
+        more.iter().cloned().try_for_each(take)?;
         left_out += trim(&mut all, room);
-        let entries = all.len();
-        Ok(Self { items: all.into_values().flat_map(|it| it.1).collect(), entries, left_out })
+        let entries = all.values().filter(|it| it.2).count();
+        let has_unknown = entries < all.len();
+        Ok(Self {
+            items: all.into_values().flat_map(|it| it.1).collect(),
+            entries,
+            has_unknown,
+            left_out,
+        })
     }
 }
 
 /// Leaves the first of `all` whose items fit the `room`, and gives how many have gone.
-fn trim(all: &mut HashMap<Item, (Rank, Vec<Item>)>, room: usize) -> usize {
-    let mut sizes = Vec::from_iter(all.values().map(|(rank, items)| (*rank, items.len())));
+fn trim(all: &mut HashMap<Item, (Rank, Vec<Item>, bool)>, room: usize) -> usize {
+    let mut sizes = Vec::from_iter(all.values().map(|(rank, items, _)| (*rank, items.len())));
     sizes.sort_unstable();
     let mut taken = 0;
     let first_out = sizes.iter().find(|(_, size)| {
         taken += size;
         taken > room
     });
-    all.retain(|_, (rank, _)| first_out.is_none_or(|out| *rank < out.0));
+    all.retain(|_, (rank, ..)| first_out.is_none_or(|out| *rank < out.0));
     sizes.len() - all.len()
 }
 
@@ -103,7 +114,6 @@ pub async fn ensure_spares_members(client: &Client, own: &Notices, theirs: &Noti
 #[cfg(test)]
 mod tests {
     use super::super::census::line;
-    use super::super::ledger::Issued;
     use super::*;
 
     #[test]
@@ -116,9 +126,13 @@ mod tests {
         let found = [3, 200].map(|it| ([it; 32], line("invite", [it; 32]))).into();
         let in_use = Census { found, ..Census::default() };
 
-        let kept = Kept::choose(dir.path(), &in_use, &BTreeSet::new(), 9).unwrap();
+        let kept = Kept::choose((dir.path(), &[]), &in_use, &BTreeSet::new(), 9).unwrap();
         let numbers = Vec::from_iter((1..=200).filter(|it| kept.items.contains(&[*it; 32])));
         assert_eq!(numbers, [1, 3, 97, 98, 99]);
         assert_eq!((kept.items.len(), kept.entries, kept.left_out), (9, 5, 94));
+
+        let more = [line("unknown", [201; 32]), line("invite", [202; 32])];
+        let kept = Kept::choose((dir.path(), &more), &in_use, &BTreeSet::new(), 999).unwrap();
+        assert_eq!((kept.entries, kept.has_unknown), (100, true));
     }
 }

@@ -101,13 +101,14 @@ pub async fn folder(
     sectionstore_os::rename(&draft, &dir).with_context(cannot)
 }
 
-/// Adds to the ledger in `dir` what it lacks of `census` and of the steward's grants, if the steward `agrees`.
-pub fn complete_ledger(
+/// The lines that the ledger in `dir` lacks of `census` and of the steward's grants. Some may be a thief's, so they enter
+/// it only with the key that keeps them.
+pub fn lacking(
     dir: &Path,
     network: &Network,
     census: &Census,
     Told { grants, may_be_partial, agrees }: Told,
-) -> Result<()> {
+) -> Result<Vec<Issued>> {
     let mut lacking = census.found.clone();
     ledger::scan(dir, |entry| {
         lacking.remove(&entry.item());
@@ -121,18 +122,27 @@ pub fn complete_ledger(
     let mut all = lacking.clone();
     all.extend(claimable(dir)?);
     lacking.extend(claim(network, &all, grants)?);
-    if lacking.is_empty() {
-        return Ok(());
+    if !lacking.is_empty() {
+        describe(&lacking);
+        ensure!(agrees, "nothing is replaced yet: add --yes");
     }
-    describe(&lacking);
-    ensure!(agrees, "nothing is replaced yet: add --yes");
-    ledger::append(dir, &Vec::from_iter(lacking.into_values()))
+    Ok(lacking.into_values().collect())
 }
 
-/// Fails if the ledger in `dir` has yet to get one of the `grants`, when it is too late for that.
-pub fn ensure_claimed(dir: &Path, network: &Network, grants: &[String]) -> Result<()> {
+/// Fails if the ledger in `dir`, with `more` lines, has yet to get one of the `grants`, when it is too late for that.
+pub fn ensure_claimed(
+    dir: &Path,
+    more: &[Issued],
+    network: &Network,
+    grants: &[String],
+) -> Result<()> {
+    if grants.is_empty() {
+        return Ok(());
+    }
+    let mut all = claimable(dir)?;
+    all.extend(more.iter().map(|entry| (entry.item(), entry.clone())));
     ensure!(
-        grants.is_empty() || claim(network, &claimable(dir)?, grants)?.is_empty(),
+        claim(network, &all, grants)?.is_empty(),
         "that file would end a grant of --keep-grant: gather again with it"
     );
     Ok(())

@@ -5,11 +5,11 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use sectionstore_client::Client;
+use sectionstore_client::{Client, text};
 use sectionstore_protocol::notice::{
     Epoch, Item, List, Piece, RoleKey, StewardKey, StewardNotice, Versions,
 };
-use sectionstore_protocol::{Network, Notices, SecretKey, codec};
+use sectionstore_protocol::{Address, Network, Notices, SecretKey, codec};
 use sectionstore_steward::seals::Change;
 
 use super::announce::Announcement;
@@ -37,6 +37,8 @@ pub const NEXT_WORD: &str = "nextkeys";
 pub type NextKeys = (Epoch, [SecretKey; 2]);
 /// The kind of word in which `steward sign` leaves the key that it has made.
 pub const NEW_KEY_WORD: &str = "newkey";
+/// In the steward's folder: the lines that the ledger gets if the last replacement that was gathered is delivered.
+const NEXT_LINES_FILE: &str = "next-ledger";
 const UNVOUCHED: &str = "the root has not signed for the new key: gather again";
 
 #[derive(clap::Args)]
@@ -132,30 +134,40 @@ impl ReplaceKey {
         let above = [&steward.notices, &theirs].map(|it| role(it, &steward.network).epoch + 1);
         let epoch = above.into_iter().fold(0, Epoch::max);
         if is_stewards {
-            let (epoch, kept) = match root.gathered() {
+            let (epoch, kept, lines) = match root.gathered() {
                 Some(draft) => {
-                    ensure_in_ledger(dir, draft)?;
-                    rebuild::ensure_claimed(dir, &steward.network, &self.keep_grant)?;
+                    let lines = gathered_lines(dir, draft)?;
+                    rebuild::ensure_claimed(dir, &lines, &steward.network, &self.keep_grant)?;
                     let named = draft.next.steward.map_or(epoch, |it| it.epoch.max(epoch));
-                    (named, (draft.next.kept.clone(), draft.pieces.clone()))
+                    (named, (draft.next.kept.clone(), draft.pieces.clone()), lines)
                 }
                 None => {
+                    let lines = self.new_lines(&steward.network, &census)?;
                     let revoked = self.revoked(&steward.notices, &theirs);
-                    let kept = self.choose_kept(&steward.network, &members, &census, &revoked)?;
-                    (epoch.max(epoch_after_gathered(dir)), kept)
+                    let kept = self.choose_kept(&lines, &members, &census, &revoked)?;
+                    (epoch.max(epoch_after_gathered(dir)), kept, lines)
                 }
             };
-            let waiting = dir.join(NEXT_KEY_FILE);
-            let replaced =
-                self.replace_stewards(&mut steward, &root, &theirs, (epoch, secret), kept);
+            let replaced = self.replace_stewards(
+                &mut steward,
+                &root,
+                &theirs,
+                (epoch, secret),
+                (kept, &lines),
+            );
             if replaced.as_ref().is_err_and(|end| end.is::<Gathered>()) {
-                secret::replace(&waiting, &codec::to_word(EPOCH_WORD, &epoch))?;
+                secret::replace(&dir.join(NEXT_LINES_FILE), &serde_json::to_string(&lines)?)?;
+                secret::replace(&dir.join(NEXT_KEY_FILE), &codec::to_word(EPOCH_WORD, &epoch))?;
             }
             replaced?;
-            if waiting.exists() {
+            for waiting in [NEXT_KEY_FILE, NEXT_LINES_FILE]
+                .map(|it| dir.join(it))
+                .iter()
+                .filter(|it| it.exists())
+            {
                 steward.save(&Notices::default())?;
-                fs::remove_file(&waiting)
-                    .with_context(|| format!("cannot delete {}", quoted(&waiting)))?;
+                fs::remove_file(waiting)
+                    .with_context(|| format!("cannot delete {}", quoted(waiting)))?;
             }
         } else {
             self.replace_services(&mut steward, &root, &theirs, epoch, service_keys)?;
@@ -202,23 +214,29 @@ impl ReplaceKey {
         all.flat_map(|it| it.items(&it.steward().revoked)).copied().collect()
     }
 
-    /// The root's list of what stays good. It says what that means for the `members`.
+    /// What `--keep-members` and `--keep-grant` add to the ledger.
+    fn new_lines(&self, network: &Network, census: &Census) -> Result<Vec<Issued>> {
+        if !self.keep_members && self.keep_grant.is_empty() {
+            return Ok(Vec::new());
+        }
+        let found = if self.keep_members { census } else { &Census::default() };
+        rebuild::lacking(&self.announcement.dir, network, found, self.rebuilding())
+    }
+
+    /// The root's list of what stays good, if the ledger gets `more` lines. It says what that means for the `members`.
     fn choose_kept(
         &self,
-        network: &Network,
+        more: &[Issued],
         members: &[Item],
         census: &Census,
         revoked: &BTreeSet<Item>,
     ) -> Result<(List, Vec<Piece>)> {
-        let dir = &self.announcement.dir;
-        if self.keep_members || !self.keep_grant.is_empty() {
-            let found = if self.keep_members { census } else { &Census::default() };
-            rebuild::complete_ledger(dir, network, found, self.rebuilding())?;
-        }
-        let Kept { items, entries, left_out } =
-            Kept::choose(dir, census, revoked, List::MAX_ITEMS)?;
+        let Kept { items, entries, has_unknown, left_out } =
+            Kept::choose((&self.announcement.dir, more), census, revoked, List::MAX_ITEMS)?;
+        let earlier =
+            if has_unknown { ", and all else that an earlier replacement has kept" } else { "" };
         note(format_args!(
-            "All that the old key has signed becomes void, but for the {entries} invites and grants in the ledger."
+            "All that the old key has signed becomes void, but for the {entries} invites and grants in the ledger{earlier}."
         ));
         if left_out > 0 {
             let which = match census.found.is_empty() {
@@ -250,7 +268,7 @@ impl ReplaceKey {
         root: &Root,
         theirs: &Notices,
         next: (Epoch, SecretKey),
-        kept: (List, Vec<Piece>),
+        (kept, lines): ((List, Vec<Piece>), &[Issued]),
     ) -> Result<()> {
         // Only the steward can tell whether what this folder lacks is a thief's, or the folder is old.
         let own = steward.notices.clone();
@@ -293,6 +311,9 @@ impl ReplaceKey {
         );
         undone.iter().try_for_each(|undone| undone.refuse(self.announcement.lift))?;
         record.filter(|_| self.take_down.is_given()).map_or(Ok(()), |it| it.save(&steward.dir))?;
+        if !lines.is_empty() {
+            ledger::append(&steward.dir, lines)?;
+        }
         // The key first: a notice that names a key which was never stored would need another replacement.
         secret::replace(&steward.dir.join(KEY_FILE), &codec::to_word(KEY_WORD, &steward.key))
     }
@@ -349,19 +370,31 @@ pub(super) fn epoch_after_gathered(dir: &Path) -> Epoch {
     steps::read::<Epoch>(EPOCH_WORD, &file).or_else(of_earlier_release).map_or(0, |it| it + 1)
 }
 
-/// Fails if `draft` keeps an invite or a grant that the ledger in `dir` lacks. The signer cannot know.
-fn ensure_in_ledger(dir: &Path, draft: &Draft) -> Result<()> {
+/// The lines that the ledger in `dir` gets with the `draft`. Fails if that keeps an invite or a grant which is in
+/// neither. The signer cannot know.
+fn gathered_lines(dir: &Path, draft: &Draft) -> Result<Vec<Issued>> {
     let pieces = draft.pieces.iter().filter(|it| draft.next.kept.pieces().contains(&it.hash()));
     let mut strange = BTreeSet::from_iter(pieces.flat_map(Piece::items).copied());
-    ledger::scan(dir, |entry| {
+    let path = dir.join(NEXT_LINES_FILE);
+    let read = || anyhow::Ok(serde_json::from_str::<Vec<Issued>>(&text::read(&path)?)?);
+    let lines = path.exists().then(read).transpose();
+    let mut lines = lines
+        .with_context(|| format!("cannot read {}: gather again", quoted(&path)))?
+        .unwrap_or_default();
+    // They may be those of a later file, which keeps more.
+    let is_kept = |id: &Address| strange.contains(&id.0);
+    lines.retain(|it| it.id.parse().is_ok_and(|id| is_kept(&id) || it.is_unclaimed()));
+    let mut take = |entry: Issued| {
         entry.kept_by().map(|items| items.iter().for_each(|item| _ = strange.remove(item)))
-    })?;
+    };
+    ledger::scan(dir, &mut take)?;
+    lines.iter().cloned().try_for_each(take)?;
     ensure!(
         strange.is_empty(),
         "that file keeps invites or grants that this folder's ledger lacks: gather again in this folder, on a \
          machine that you trust"
     );
-    Ok(())
+    Ok(lines)
 }
 
 /// Has the root name `secret` as the steward's key, and has that sign the folder's `own` notice again. Nothing

@@ -13,6 +13,7 @@ mod outages;
 mod published;
 mod refused;
 mod repeated;
+mod rough_histories;
 mod stolen;
 mod undone;
 

@@ -239,6 +239,26 @@ fn a_grant_that_is_named_only_at_delivery_is_not_ended_without_a_word() -> Resul
 }
 
 #[test]
+fn members_enter_the_ledger_only_with_a_replacement_that_is_signed() -> Result<()> {
+    let staff = Staff::new()?;
+    let (office, replace) = (&staff.office, "replace-key steward --keep-members");
+    // As in a backup from before the nodes were invited, to which they are like a thief's.
+    office.script("sed -i '2,$d' steward/ledger; cp steward/ledger before; cp -a steward thief")?;
+    office.script("sectionstore steward withdraw $(sectionstore put before) --yes --dir thief")?;
+    let key = staff.safe.path("root-key");
+    staff.fails(&format!("steward {replace} --yes --root-key {}", key.display()), "add --lift");
+    office.run(&format!("steward {replace} --lift --gather dropped"))?;
+    office.script("cmp before steward/ledger")?;
+    let said =
+        office.script("sectionstore steward replace-key steward --lift --gather dropped 2>&1")?;
+    assert!(said.contains("Of 5 members, 4 are not among those"), "{said}");
+
+    staff.in_three_steps(&format!("{replace} --lift"), "The steward's key BECOMES")?;
+    assert_eq!(office.script("grep -c '\"invite\"' steward/ledger")?, "5");
+    Ok(())
+}
+
+#[test]
 fn a_change_of_key_that_is_killed_once_it_is_stored_holds_up_no_invite() -> Result<()> {
     let shell = founded()?;
     shell.script(

@@ -1,4 +1,4 @@
-//! Undoing a purge on the nodes, the gateway and the steward's folder of 0.5.0, which know of no undo.
+//! Undoing a purge with what earlier releases have left. The nodes and the gateway of 0.5.0 know of no undo.
 
 use std::path::Path;
 use std::process::Command;
@@ -36,16 +36,22 @@ fn ask_until(
     })
 }
 
-#[test]
-fn nothing_purged_is_served_while_killed_commands_undo_that_and_old_nodes_lag() -> Result<()> {
+/// A network of the release with this `commit`, whose program is `./old`.
+fn of_release(commit: &str, flags: &str) -> Result<(Network, Shell)> {
     let mut build =
         Command::new(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../testing/upgrade/build"));
-    build.arg("b6394a00");
+    build.arg(commit);
     let old = Path::new(&printed(build)?).join("sectionstore");
-    let network = Network::start(&old, "--nodes 9 --elders 4 --chunk-kib 4")?;
+    let network = Network::start(&old, flags)?;
     let shell = Shell::of(&network);
     std::os::unix::fs::symlink(old, shell.path("old"))?;
     std::os::unix::fs::symlink(network.dir().join("steward"), shell.path("steward"))?;
+    Ok((network, shell))
+}
+
+#[test]
+fn nothing_purged_is_served_while_killed_commands_undo_that_and_old_nodes_lag() -> Result<()> {
+    let (network, shell) = of_release("b6394a00", "--nodes 9 --elders 4 --chunk-kib 4")?;
     shell.script(
         "mkdir box; head -c 3000 /dev/urandom > box/scan; head -c 90000 /dev/urandom > box/film
          ./old put box --into sample/box
@@ -102,4 +108,42 @@ fn nothing_purged_is_served_while_killed_commands_undo_that_and_old_nodes_lag() 
     shell.script("echo junk > junk")?;
     shell.refuses("put junk", "taken down");
     Ok(())
+}
+
+/// 0.6.0 has noted a copy only in its withdrawal, and has kept neither shared chunks nor who saved the others.
+#[test]
+fn the_copies_and_the_folder_of_0_6_0_undo_and_forget_rightly() -> Result<()> {
+    let (_network, shell) =
+        of_release("0da80a8d", "--nodes 5 --elders 4 --gateways 0 --chunk-kib 4")?;
+    let age = "sed -i 's/\"signed_at/\"was_signed_at/g' steward/withdrawals.json";
+    shell.script(&format!(
+        "for it in a b c d; do mkdir $it; head -c 9000 /dev/urandom > $it/scan; done; echo 1.0 | tee {{a,d}}/bagit.txt
+         for it in a b c d; do ./old put $it > $it.link; done
+         for it in a b c; do ./old steward withdraw $(< $it.link) --yes; done; {age}
+         ./old steward purge 1 --copy disk --yes; mv disk safe; ./old steward purge 2 3 --yes
+         ./old steward withdraw --undo 3 --yes"
+    ))?;
+    let is_whole = |it| {
+        let get = format!("rm -rf got; sectionstore get $(< {it}.link) -o got; diff -r got {it}");
+        wait_for(it, || shell.script(&get)).map(drop)
+    };
+    shell.script(&format!("sectionstore steward withdraw $(< d.link) --yes; {age}"))?;
+    assert!(
+        shell.run("steward purge 4 --no-copy --yes")?.contains("other withdrawals (1) have too")
+    );
+    shell.refuses("steward purge --undo 1 --yes", "bring it back");
+    for line in
+        ["purge --undo 1 --copy safe", "withdraw --undo 4", "withdraw --undo 1", "purge --forget 1"]
+    {
+        shell.run(&format!("steward {line} --yes"))?;
+    }
+    is_whole("a")?;
+
+    shell.run("steward purge --forget 2 --yes")?;
+    shell.refuses("steward purge --forget 3 --yes", "name its folder with --copy");
+    for line in ["purge --undo 3", "withdraw --undo 3", "purge --forget 3"] {
+        shell.run(&format!("steward {line} --yes"))?;
+    }
+    assert!(!shell.path("safe").exists() && !shell.path("steward.purged").exists());
+    is_whole("c")
 }

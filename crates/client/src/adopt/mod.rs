@@ -32,7 +32,7 @@ pub(crate) use self::stock::Stock;
 use self::stock::{Mark, Stored};
 use self::strays::{Search, Stray, stored_only};
 use crate::cover::{Collection, GivenUp, TakedownLine, Target};
-use crate::takedown::Watch;
+use crate::takedown::{Watch, blank_chunks};
 use crate::{Client, Error, FileLink, Link, Reader, Root, Sparing, Unread};
 
 /// So many records share a walk, and with it the manifests that they have in common.
@@ -199,7 +199,11 @@ impl Nameless {
         let adopted = registers.iter().filter_map(|register| self.listed.get(register)).flatten();
         let chunk_bytes = self.reader.shape().chunk_bytes as u64;
         let is_piece = |it: &&Link| matches!(it, Link::File(file) if file.bytes <= chunk_bytes);
-        let tops = HashSet::<Address>::from_iter(self.strays.iter().map(|stray| stray.manifest));
+        // A purged scan leaves its blank chunks behind.
+        let blank = blank_chunks(chunk_bytes as usize).into_keys();
+        let tops = HashSet::<Address>::from_iter(
+            self.strays.iter().map(|stray| stray.manifest).chain(blank),
+        );
         self.stock.chunks()?.try_fold(adopted.filter(is_piece).count(), |count, chunk| {
             let chunk = chunk?.address;
             Ok(count + usize::from(self.is_loose(&chunk) && !tops.contains(&chunk)))

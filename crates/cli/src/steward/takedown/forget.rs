@@ -153,5 +153,6 @@ async fn ensure_unneeded(
             give_up_flags(BTreeSet::from_iter(roots))
         );
     }
-    args.search.ensure_no_outage(client, &found, NOTHING).await
+    args.search.ensure_no_outage(client, &found, NOTHING).await?;
+    args.search.ensure_none_unlisted(client, &found, NOTHING)
 }

@@ -10,7 +10,6 @@ use std::slice::from_ref;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use bytesize::ByteSize;
 use sectionstore_client::cover::{LineOutcome, Place, TakedownLine};
 use sectionstore_client::{Client, Link, NetworkCover, Reference, Root, Sparing};
 use sectionstore_protocol::notice::{List, Takedowns};
@@ -22,7 +21,7 @@ use serde_json::json;
 
 use super::copy::{CopyFlags, CopyFolder, find_copies, remind};
 use super::savers::Savers;
-use super::search::{Search, give_up_flags};
+use super::search::{Search, give_up_flags, small_files_at_risk};
 use super::withdraw::kept_by_records;
 use super::withdrawals::{UNRECORDED, Withdrawal, Withdrawals};
 use super::{candidates, forget, records, spares, unpurge};
@@ -133,7 +132,9 @@ impl Purge {
         let savers = self.narrow(client, &mut plan, &mut withdrawals, &before).await?;
         let new = &plan.goes - &before;
         let mut copied = Vec::new();
-        if copy.is_some() && !new.is_empty() {
+        if copy.is_none() && !new.is_empty() {
+            self.search.ensure_none_unlisted(client, &plan.found, NOTHING)?;
+        } else if !new.is_empty() {
             copied = self.to_copy(client, (&plan, &savers), &withdrawals, &before).await?;
         }
         let copy = copy.filter(|_| !copied.is_empty());
@@ -238,6 +239,10 @@ impl Purge {
             &self.search,
         )
         .await?;
+
+        withdrawals
+            .unnoted
+            .ensure_none(sparing.named.as_deref().unwrap_or_default(), &self.search)?;
 
         let covered = found.cover.lines.iter().flat_map(|line| &line.covered);
         let mut goes = BTreeSet::from_iter(covered.copied());
@@ -552,17 +557,6 @@ fn deletion(withdrawal: &Withdrawal, gone: usize, outcome: &LineOutcome) -> Stri
         count(gone, "chunk"),
         withdrawn.len(),
         example.unwrap_or_default()
-    )
-}
-
-/// What no search can rule out while the network has so many `pieces`.
-fn small_files_at_risk(client: &Client, pieces: usize) -> String {
-    format!(
-        "the network has {} of files of up to {} that no publisher has listed, such as those that 0.3.0 has saved \
-         without a name. Only its link says which chunks such a file has. One that is also in what is purged, \
-         or shares a chunk with it, loses that, unless you give its link with --spare.",
-        count(pieces, "chunk"),
-        ByteSize(4 * client.network().params().chunk_bytes() as u64)
     )
 }
 

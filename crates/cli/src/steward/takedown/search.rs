@@ -4,12 +4,14 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 
 use anyhow::{Result, bail, ensure};
+use bytesize::ByteSize;
 use sectionstore_client::adopt::Seeking;
 use sectionstore_client::cover::{Place, TakedownLine};
 use sectionstore_client::{Client, Link, NetworkCover, Root, Sparing};
 
 use super::outage;
 use super::withdrawals::{Withdrawal, Withdrawals};
+use crate::console::count;
 use crate::steward::adopt;
 use crate::steward::folder::Steward;
 
@@ -30,6 +32,9 @@ pub struct Search {
     /// Go on although four nodes of a section have gone silent and are not back. An unlisted record that only they show loses what it shares with these
     #[arg(long)]
     without_absent_nodes: bool,
+    /// With --forget or --no-copy: go on although the archive has small files that nobody has listed. One that shares a chunk with these loses it for good
+    #[arg(long)]
+    despite_unlisted: bool,
 }
 
 impl Search {
@@ -84,6 +89,21 @@ impl Search {
         outage::ensure_none(client, found.witnesses, nothing).await
     }
 
+    /// For a step that cannot be undone. Fails if a file that no search can see whole may need what it deletes.
+    pub fn ensure_none_unlisted(
+        &self,
+        client: &Client,
+        found: &NetworkCover,
+        nothing: &str,
+    ) -> Result<()> {
+        ensure!(
+            found.pieces == 0 || self.despite_unlisted,
+            "{nothing}, as {} Once you have given all that you know, add --despite-unlisted",
+            small_files_at_risk(client, found.pieces)
+        );
+        Ok(())
+    }
+
     /// Fails unless all that could spare a chunk is known. An error begins with `nothing`.
     pub async fn cover(
         &self,
@@ -118,4 +138,15 @@ impl Search {
 /// The first few of the flags that give up these `roots`, each after a space.
 pub fn give_up_flags(roots: impl IntoIterator<Item = impl Display>) -> String {
     roots.into_iter().take(MOST_NAMED).map(|root| format!(" --give-up {root}")).collect()
+}
+
+/// What no search can rule out while the network has so many `pieces`.
+pub fn small_files_at_risk(client: &Client, pieces: usize) -> String {
+    format!(
+        "the network has {} of files of up to {} that no publisher has listed, such as those that 0.3.0 has saved \
+         without a name. Only its link says which chunks such a file has. One that is also in what is purged, \
+         or shares a chunk with it, loses that, unless you give its link with --spare.",
+        count(pieces, "chunk"),
+        ByteSize(4 * client.network().params().chunk_bytes() as u64)
+    )
 }

@@ -3,15 +3,18 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, stream};
-use sectionstore_client::{Client, Error, Link};
+use sectionstore_client::cover::Place;
+use sectionstore_client::{Client, Error, Link, Root};
 use sectionstore_gateway::HiddenChanges;
 use sectionstore_protocol::names::Head;
 use sectionstore_protocol::notice::{StewardNotice, Takedown, Takedowns};
 use sectionstore_protocol::{Address, Name, codec};
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
+use super::search::Search;
 use super::withdrawals::Withdrawals;
 use crate::console::{count, note, program};
 use crate::steward::adopt;
@@ -27,10 +30,10 @@ const NAMES_AT_ONCE: usize = 16;
 const TOO_LONG: &str = "it takes too long";
 
 /// Saves the note for the time when the chunks in `after` are withdrawn, and gives the field of the notice that names it.
-/// It warns of what it cannot note, and that keeps the note which it had.
+/// It warns of what it cannot note, and that keeps the note which it had. The `withdrawals` remember that.
 pub async fn note_hidden(
     client: &Client,
-    (steward, withdrawals): (&Steward, &Withdrawals),
+    (steward, withdrawals): (&Steward, &mut Withdrawals),
     (takedowns, after): (&Takedowns, &BTreeSet<Address>),
     new: &[usize],
     is_again: bool,
@@ -53,6 +56,7 @@ pub async fn note_hidden(
     let own = &client.reader().with_filter(is_gone);
     let afterwards = &own.clone().with_filter(move |it| unless(after.contains(&it), it));
 
+    let mut unnoted = Unnoted::Names(Vec::new());
     let renew = async {
         let earlier = match timeout_at(deadline, HiddenChanges::read(own, field)).await {
             Ok(Err(Error::TakenDown(_))) => None,
@@ -94,13 +98,49 @@ pub async fn note_hidden(
                 cause,
             );
         }
+        unnoted = Unnoted::Names(failed.into_iter().map(|it| it.0).collect());
         match hidden.to_file(*revision) {
             None => Ok(Vec::new()),
             Some(_) if Some(hidden) == earlier && !is_withdrawn => Ok(field.clone()),
             Some(file) => save(client, steward, &file).await,
         }
     };
-    renew.await.inspect_err(|cause| warn("", cause)).unwrap_or_else(|_| field.clone())
+    let renewed = renew.await.inspect_err(|cause| warn("", cause));
+    withdrawals.unnoted = if renewed.is_ok() { unnoted } else { Unnoted::All };
+    renewed.unwrap_or_else(|_| field.clone())
+}
+
+/// The names whose hidden changes the last withdrawal could not note.
+#[derive(Serialize, Deserialize)]
+pub enum Unnoted {
+    Names(Vec<Name>),
+    All,
+}
+
+impl Default for Unnoted {
+    fn default() -> Self {
+        Self::Names(Vec::new())
+    }
+}
+
+impl Unnoted {
+    /// Fails if a purge of these `places` would delete versions of such a name, which the `search` does not give up.
+    /// Nobody could compare those afterwards.
+    pub fn ensure_none(&self, places: &[Place], search: &Search) -> Result<()> {
+        for place in places {
+            let (Place::Versions(name, ..) | Place::Unchanged(name, .., Link::Folder(_))) = place
+            else {
+                continue;
+            };
+            let is_noted = matches!(self, Self::Names(names) if !names.contains(name));
+            ensure!(
+                is_noted || search.gives_up(&Root::Name(name.clone(), None)),
+                "nothing is purged, as what the hidden versions of {name} have changed is not noted, and S3's times \
+                 would stay wrong: run `steward withdraw --again` first. If that warns again, add --give-up {name}"
+            );
+        }
+        Ok(())
+    }
 }
 
 async fn save(client: &Client, steward: &Steward, file: &[u8]) -> Result<Vec<u8>> {

@@ -184,7 +184,7 @@ impl Withdraw {
 
         let (list, pieces) = List::new(after.iter().map(|chunk| chunk.0));
         withdrawals.revision = withdrawals.revision.max(theirs.steward().revision);
-        let (folder, chunks) = ((&steward, &withdrawals), (&takedowns, &after));
+        let (folder, chunks) = ((&steward, &mut withdrawals), (&takedowns, &after));
         let hidden = times::note_hidden(client, folder, chunks, &new, self.action.again).await;
         withdrawals.sign(&mut steward, list, Some(hidden))?;
         steward.notices.add_pieces(&pieces);

@@ -22,6 +22,7 @@ use sectionstore_steward::withdrawal::is_served;
 pub use sectionstore_steward::withdrawal::{LOST, UNRECORDED, Withdrawal};
 use serde::{Deserialize, Serialize};
 
+use super::times::Unnoted;
 use crate::console::count;
 use crate::secret;
 use crate::steward::folder::Steward;
@@ -57,6 +58,8 @@ pub struct Withdrawals {
     /// Of the chunks that undone purges have saved again.
     #[serde(default)]
     pub first_savers: FirstSavers,
+    #[serde(default)]
+    pub unnoted: Unnoted,
 }
 
 impl Withdrawals {

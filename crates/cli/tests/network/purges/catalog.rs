@@ -172,3 +172,30 @@ fn the_printed_undo_works_for_a_purge_that_had_nothing_to_delete_of_one_withdraw
     }
     Ok(())
 }
+
+/// Only its link says that the unlisted file begins with the same chunk. Its last one is all that shows of it.
+#[test]
+fn nothing_is_deleted_for_good_unasked_while_an_unlisted_small_file_may_need_it() -> Result<()> {
+    let archive = Archive::new(&[])?;
+    archive.scan("start", 4096)?;
+    archive.shell.script("(cat start; echo kept) > kept; (cat start; echo doomed) > doomed")?;
+    let kept = archive.save_unlisted("kept")?;
+    archive.network.await_repair("every copy", || archive.shell.run("audit"))?;
+    archive.steward(&format!("withdraw {}", archive.shell.run("put doomed")?))?;
+    archive.shell.refuses("steward purge 1 --no-copy --yes", "add --despite-unlisted");
+    archive.steward("purge 1")?;
+    archive.await_deletion(1)?;
+    archive.shell.refuses("steward purge --forget 1 --yes", "add --despite-unlisted");
+    let asked =
+        archive.shell.script("! sectionstore steward purge --forget 1 --despite-unlisted 2>&1")?;
+    assert!(asked.contains("add --yes"), "{asked}");
+    for line in [
+        "purge --undo 1",
+        &format!("purge 1 --spare {kept}"),
+        "purge --forget 1",
+        "withdraw --undo 1",
+    ] {
+        archive.steward(line)?;
+    }
+    archive.has(&kept, "kept")
+}

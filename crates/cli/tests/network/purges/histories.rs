@@ -147,7 +147,7 @@ impl History {
 
     fn purge(&mut self, at: usize, number: u64, is_copied: bool) -> Result<()> {
         let versions = if at % 5 == 4 { "--versions 1.." } else { "" };
-        let copy = if is_copied { "" } else { "--no-copy" };
+        let copy = if is_copied { "" } else { "--no-copy --despite-unlisted" };
         self.steward(&format!("purge {number} {versions} {copy}"))?;
         let own = self.archive.address(&format!("{}/own", self.records[at].folder))?;
         assert!(self.archive.await_deletion(number)?.contains(&own));
@@ -167,7 +167,8 @@ impl History {
     fn forget(&mut self, at: usize, number: u64) -> Result<()> {
         let dir = ["steward", "backup"][self.draw(2)];
         let numbers = String::from_iter(self.records[at].copies.iter().map(|it| format!(" {it}")));
-        let line = format!("purge --forget{numbers} --copy steward.purged --dir {dir}");
+        let line =
+            format!("purge --forget{numbers} --copy steward.purged --despite-unlisted --dir {dir}");
         if let Some(inner) = self.records[at].inner.clone()
             && let chunk = self.archive.address(&format!("{}/inner", self.records[at].folder))?
             && self.archive.chunks(number, "purged")?.contains(&chunk)

@@ -71,3 +71,20 @@ fn a_box_that_is_given_back_lacks_a_folder_that_was_withdrawn_by_its_link_while_
     assert!(archive.chunks(2, "withdrawn")?.contains(&archive.address("box/in/scan")?));
     archive.has(&format!("{link}/letter"), "box/letter")
 }
+
+#[test]
+fn no_version_is_purged_before_its_changes_are_noted_for_s3() -> Result<()> {
+    let archive = Archive::new(&["letters"])?;
+    for folder in ["box", "more"] {
+        archive.scan(&format!("{folder}/scan"), 3000)?;
+        archive.add("letters", folder)?;
+    }
+    // The note is saved under a grant that must first be in the ledger.
+    archive.shell.script("rm -f steward/ledger.lock; mkdir steward/ledger.lock")?;
+    assert!(archive.says("withdraw letters@1", 0)?.contains("is not noted"));
+    archive.shell.script("rmdir steward/ledger.lock")?;
+    assert!(archive.says("purge 1", 1)?.contains("run `steward withdraw --again` first"));
+    archive.steward("withdraw --again")?;
+    assert_eq!(archive.purge(1, "")?.len(), 1);
+    Ok(())
+}

@@ -121,7 +121,7 @@ fn a_purge_keeps_what_another_grant_had_saved_first() -> Result<()> {
 
     archive.steward(&format!("withdraw {}", archive.shell.run("put box/letter")?))?;
     assert!(archive.steward("purge 3")?.contains("other withdrawals (2) have too"));
-    archive.steward("purge --forget 2")?;
+    archive.steward("purge --forget 2 --despite-unlisted")?;
     assert_eq!(archive.purge(3, "")?.len(), 2, "by its own link");
     archive.shell.script("mkdir junk; cp one junk")?;
     archive

@@ -19,6 +19,8 @@ fn a_purge_spares_an_unlisted_record_whose_top_page_alone_is_away() -> Result<()
     for folder in ["box", "more"] {
         archive.steward(&format!("withdraw {}", shell.run(&format!("put {folder}"))?))?;
     }
+    archive.scan("small", 3000)?;
+    archive.steward(&format!("withdraw {}", shell.run("put small")?))?;
     network.await_repair("every copy", || shell.run("audit"))?;
     network.await_copies(&[top.to_string().parse()?].into(), 5)?;
 
@@ -43,6 +45,10 @@ fn a_purge_spares_an_unlisted_record_whose_top_page_alone_is_away() -> Result<()
         ended => ended.map(|_| false),
     })?;
     assert!(is_refused, "the absent record loses a file");
+    // A file of one chunk may lie in that record too.
+    sectionstore_lab::wait_until("a refusal", || {
+        Ok(archive.steward("purge 3").unwrap_err().to_string().contains("have lately gone"))
+    })?;
     assert_eq!(archive.purge(2, "--without-absent-nodes")?.len(), 2);
     network.restart(&away)?;
     await_adults(shell, &ticket, 9)?;

@@ -1,0 +1,11 @@
+# A grant's later records spared nothing after its work was withdrawn
+
+**Fixed.** The withdrawal notes the register's number, and only the pages up to that are passed over. A revoked grant's all are.
+
+**Found** by an independent check of the promises. The grant was not revoked, and a later withdrawal took down a record that it had listed since.
+
+**Cause.** Its whole register was passed over for good.
+
+**Test.** `what_a_grant_lists_after_its_work_was_withdrawn_spares_from_later_withdrawals`
+
+**Cost.** Under such a withdrawal of 0.6.0 the whole register spares, until that is asked for again.
