@@ -9,4 +9,4 @@
 
 **Test.** `an_unread_page_affects_only_its_own_folder_and_gives_no_old_file_for_a_new_one`, `swapped_files_get_new_times_and_never_pass_the_shelf`, `a_plain_run_mends_what_has_been_edited_or_deleted`. The seeded test checks every citation after every run, stopped ones too.
 
-**Cost.** A run with nothing new asks the disk for each file's size and time. A killed run leaves a `LEFT-OUT.txt` that fails its checksum until the next run ends.
+**Cost.** A run with nothing new asks the disk for each file's size and time. For 10,000 cached files, four such runs took 0.12 to 0.15 s in the `edit` profile, against 0.07 to 0.12 for a release build before, on busy cores. A cold or spinning disk was not measured. A killed run leaves a `LEFT-OUT.txt` that fails its checksum until the next run ends.

@@ -190,6 +190,9 @@ impl Search {
     }
 
     async fn resolver(&self, client: &Client) -> Result<Resolver> {
+        if let Some(dir) = &self.steward {
+            Steward::open(dir)?.lend_to(client)?;
+        }
         let new = if self.steward.is_some() { Resolver::for_steward } else { Resolver::new };
         let resolver = new(&client.reader(), client.likely_takedowns().await?);
         Ok(resolver.with_final_purges(self.purged_for_good))

@@ -11,7 +11,7 @@ use crate::guide::Guide;
 use crate::shell::Shell;
 
 /// `grey PATH LEVEL` makes a scan in the format of its extension.
-const GREY: &str = r#"grey() { vips black b.v 600 400 --bands 3; vips linear b.v l.v 1 "$2" --uchar
+pub const GREY: &str = r#"grey() { vips black b.v 600 400 --bands 3; vips linear b.v l.v 1 "$2" --uchar
     vips copy l.v "$1" --interpretation srgb; }"#;
 
 fn export(name: &str) -> Result<()> {

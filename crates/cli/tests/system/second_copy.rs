@@ -7,6 +7,7 @@ use sectionstore_lab::{Network, wait_for};
 
 use crate::BINARY;
 use crate::guide::Guide;
+use crate::prepare::GREY;
 use crate::shell::{Shell, printed};
 
 #[test]
@@ -39,6 +40,71 @@ fn the_mirrors_guide_works_and_so_do_its_systemd_units() -> Result<()> {
          diff -r ../box mirror/sample"
     ))?;
     assert_eq!(said, "");
+    Ok(())
+}
+
+#[test]
+fn an_archive_with_volumes_edits_and_withdrawals_is_put_back_after_its_network_is_lost()
+-> Result<()> {
+    let (start, shell) =
+        (|| Network::start(BINARY, "--nodes 5 --elders 4 --gateways 0"), Shell::new());
+    let within = |network: &Network, script: &str| {
+        let (here, steward) = (shell.path(""), network.dir().join("steward"));
+        Shell::of(network).script(&format!(
+            "cd {here:?}; {GREY}
+             edit() {{ sectionstore \"$@\" --yes --no-wait; }}
+             withdraw() {{ sectionstore steward withdraw $1 --yes --dir {steward:?}; }}
+             {script}"
+        ))
+    };
+    let mut guide = Guide::open("docs/mirror.md");
+    guide.fill("NAME", "sample");
+    let [run, check, put_back] =
+        ["--mirror mirror", "sha256sum", "put mirror"].map(|it| guide.take(it));
+
+    let old = start()?;
+    within(
+        &old,
+        &format!(
+            "mkdir -p a/register a/letters; for n in 1 2 3; do grey a/register/$n.tif ${{n}}0; done
+             echo closed > a/letters/closed; echo open > a/letters/open; cp a/register/2.tif first.tif
+             sectionstore prepare a/register; edit put a --into sample; {run}
+             grey a/register/2.tif 99; sectionstore prepare a/register; edit put a --into sample
+             edit mv sample/register sample/parish; withdraw sample/letters/closed; edit rm sample/letters/closed"
+        ),
+    )?;
+    wait_for("the withdrawal", || {
+        within(&old, &format!("{run}; ! grep -rx closed mirror/sample*"))
+    })?;
+    let link = Shell::of(&old).json("get sample -o newest")?["link"].as_str().unwrap().to_owned();
+    within(&old, "cp -a mirror whole; withdraw sample/parish/3.tif")?;
+    wait_for("the sheet", || {
+        within(&old, &format!("{run}; test ! -e mirror/sample/parish/3.tif"))
+    })?;
+    drop(old);
+
+    let new = start()?;
+    within(
+        &new,
+        &format!("{put_back} --yes; {check}; cmp first.tif mirror/sample@2/register/2.tif"),
+    )?;
+    within(
+        &new,
+        "sectionstore get sample -o back; diff -r back mirror/sample; test ! -e back/parish/3.tif",
+    )?;
+    within(&new, "cmp back/parish/2.tif a/register/2.tif; test -s back/parish/sheets.csv")?;
+    let whole = within(&new, &format!("{} --yes", put_back.replace("mirror/", "whole/")))?;
+    assert_eq!(whole, link);
+    Ok(())
+}
+
+#[test]
+fn root_does_not_run_in_another_users_mirror() -> Result<()> {
+    let network = Network::start(BINARY, "--nodes 5 --elders 4 --gateways 0")?;
+    let shell = Shell::of(&network);
+    shell.script("echo 1 > page; sectionstore put page --into sample/ --yes --no-wait")?;
+    shell.script("sectionstore get sample --mirror m; chown -R 65534 m m.withdrawn")?;
+    shell.refuses("get sample --mirror m", "belongs to user 65534");
     Ok(())
 }
 
@@ -181,5 +247,7 @@ fn a_mirror_follows_changes_of_case_on_a_disk_that_ignores_it() -> Result<()> {
         "rm box/Bag/page; {follow}; diff -r box disk/m/sample; cd disk/m; sha256sum -c SHA256SUMS"
     ))?;
     assert_eq!(shell.script("cat disk/m/sample@4/Bag/page")?, "1");
+    let said = shell.script(&format!("echo 3 > 'box/what?'; {follow}")).unwrap_err().to_string();
+    assert!(said.contains("forbids a character"), "{said}");
     Ok(())
 }

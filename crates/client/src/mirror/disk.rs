@@ -8,6 +8,7 @@ use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, FileType};
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::time::SystemTime;
 
 use bytes::Bytes;
@@ -20,6 +21,7 @@ use super::index::content;
 use super::refusal;
 use crate::file::{Builder, Shape};
 use crate::get::half_file::{Locked, start_of_hidden_name, where_possible};
+use crate::sync::lock;
 use crate::{Error, FileLink};
 
 /// The mark. Only its owner can read it, as it may have the names in a withdrawn folder.
@@ -37,9 +39,11 @@ const RESERVE: (&str, usize) = ("reserve", 2 << 20);
 pub(super) struct Disk {
     dir: PathBuf,
     pub shelf: PathBuf,
+    /// It is tried when a name first ends with one.
+    keeps_dots: Mutex<Option<bool>>,
     _lock: Locked,
     #[cfg(test)]
-    pub faults: std::sync::Mutex<super::tests::Faults>,
+    pub faults: Mutex<super::tests::Faults>,
 }
 
 /// What a file on the disk has been found to be.
@@ -103,6 +107,7 @@ impl Disk {
         if !notes.join("mark").exists() && !list(&dir)?.keys().all(is_new) {
             return Err(refusal(&dir, "this is no mirror, and is not empty: name a new folder"));
         }
+        ensure_own(&notes)?;
         // Each by itself, as Windows makes only the last of several new folders private.
         for folder in [&shelf, &notes, &notes.join("incoming")] {
             durable::create_dir(folder).map_err(Error::at(folder))?;
@@ -117,8 +122,8 @@ impl Disk {
             }
         }
         let busy = "another command is working on this mirror: wait for it";
-        let lock = File::options().append(true).create(true).open(notes.join("lock"));
-        let _lock = lock.and_then(|file| Locked::take(file, busy)).map_err(Error::at(&dir))?;
+        let file = File::options().append(true).create(true).open(notes.join("lock"));
+        let _lock = file.and_then(|file| Locked::take(file, busy)).map_err(Error::at(&dir))?;
         let (path, mark) = (notes.join("mark"), format!("{FORMAT} {network}\n"));
         match fs::read_to_string(&path) {
             Ok(found) if found == mark => Ok(()),
@@ -132,6 +137,7 @@ impl Disk {
         let disk = Self {
             dir,
             shelf,
+            keeps_dots: Mutex::default(),
             _lock,
             #[cfg(test)]
             faults: Default::default(),
@@ -156,7 +162,7 @@ impl Disk {
     /// Gives up the reserve, and all that is incoming.
     pub fn make_room(&self) -> Result<(), Error> {
         #[cfg(test)]
-        crate::sync::lock(&self.faults).make_room();
+        lock(&self.faults).make_room();
         let reserve = self.notes().join(RESERVE.0);
         durable::remove(&reserve).map_err(Error::at(&reserve))?;
         self.tidy_incoming(&[]).and_then(|()| sync([self.notes().join("incoming")].into()))
@@ -165,7 +171,7 @@ impl Disk {
     /// Comes before each change, so that a test can stop a run at any.
     pub fn step(&self) -> Result<(), Error> {
         #[cfg(test)]
-        crate::sync::lock(&self.faults).step()?;
+        lock(&self.faults).step()?;
         Ok(())
     }
 
@@ -218,7 +224,7 @@ impl Disk {
     pub fn lend(&self, from: &Path, to: &Path) -> bool {
         if !to.exists() && from.symlink_metadata().is_ok_and(|it| it.is_file()) {
             #[cfg(test)]
-            if crate::sync::lock(&self.faults).has_no_links {
+            if lock(&self.faults).has_no_links {
                 return fs::copy(from, to).is_ok();
             }
             // If both fail, the file is fetched.
@@ -227,8 +233,12 @@ impl Disk {
         File::open(to).and_then(|file| where_possible(file.sync_data())).is_ok()
     }
 
-    /// Fails if anything answers to the name of `key`, which then is another key's to this disk.
+    /// Fails if anything answers to the name of `key`, which then is another key's to this disk. It fails too if
+    /// the disk would drop the name's final dot, as no withdrawal would find that file again.
     pub fn ensure_free(&self, key: &str) -> Result<(), Error> {
+        if key.ends_with('.') && !self.keeps_dots()? {
+            return Err(Error::NameNotKept(self.path(key)));
+        }
         match self.path(key).symlink_metadata() {
             Ok(_) => Err(Error::NameNotKept(self.path(key))),
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
@@ -236,9 +246,28 @@ impl Disk {
         }
     }
 
+    fn keeps_dots(&self) -> Result<bool, Error> {
+        let mut known = lock(&self.keeps_dots);
+        let tried = || keeps_name(&self.notes(), "trial.").map_err(Error::at(&self.notes()));
+        let keeps = known.map_or_else(tried, Ok)?;
+        Ok(*known.insert(keeps))
+    }
+
+    /// For the failure to make `key`. A disk that forbids a character may only say that there is no such file.
+    fn not_made(&self, key: &str, cause: io::Error) -> Error {
+        let is_refused = matches!(cause.kind(), ErrorKind::NotFound | ErrorKind::InvalidInput);
+        match is_refused && self.path(super::parent(key)).is_dir() {
+            true => refusal(
+                self.path(key),
+                "this disk forbids a character of the name: choose another disk",
+            ),
+            false => Error::at(&self.path(key))(cause),
+        }
+    }
+
     pub fn make_folder(&self, key: &str) -> Result<(), Error> {
         self.step().and(self.ensure_free(key))?;
-        fs::create_dir(self.path(key)).map_err(Error::at(&self.path(key)))
+        fs::create_dir(self.path(key)).map_err(|cause| self.not_made(key, cause))
     }
 
     /// Only if it is empty.
@@ -254,7 +283,7 @@ impl Disk {
             where_possible(opened.set_modified(SystemTime::now())).and(opened.metadata())
         };
         file.modified = modified(&touch().map_err(Error::at(from))?);
-        fs::rename(from, self.path(key)).map_err(Error::at(&self.path(key)))?;
+        fs::rename(from, self.path(key)).map_err(|cause| self.not_made(key, cause))?;
         self.drop_slot(from)
     }
 
@@ -370,12 +399,30 @@ fn can_move(from: &Path, to: &Path) -> bool {
     device(from) == device(to) && !tried.is_err_and(|it| it.kind() == ErrorKind::CrossesDevices)
 }
 
+/// Root's folders in a timer's mirror would keep the timer from moving withdrawn files out.
+fn ensure_own(notes: &Path) -> Result<(), Error> {
+    let owner = |file: io::Result<fs::Metadata>| sectionstore_os::owner(&file.ok()?);
+    // A new mirror has no notes yet, and a full disk must stop no withdrawal.
+    let user = owner(tempfile::tempfile_in(notes).and_then(|it| it.metadata()));
+    match (owner(notes.metadata()), user) {
+        (Some(owner), Some(user)) if owner != user => {
+            let why = format!("this mirror belongs to user {owner}: run the command as that user");
+            Err(refusal(sectionstore_os::folder_of(notes), why))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Whether `folder` lists a new file under this `name`.
+fn keeps_name(folder: &Path, name: &str) -> io::Result<bool> {
+    File::create(folder.join(name))?;
+    let is_kept = fs::read_dir(folder)?.flatten().any(|entry| entry.file_name() == name);
+    fs::remove_file(folder.join(name)).map(|()| is_kept)
+}
+
 /// A file is found again only under the name that it was given. A disk may ignore case, but must keep it.
 fn ensure_keeps_names(folder: &Path) -> io::Result<()> {
-    const NAME: &str = "Trial-\u{e9}";
-    File::create(folder.join(NAME))?;
-    let is_kept = fs::read_dir(folder)?.flatten().any(|entry| entry.file_name() == NAME);
-    fs::remove_file(folder.join(NAME))?;
+    let is_kept = keeps_name(folder, "Trial-\u{e9}")?;
     let why = "this disk changes the case or the accents of names: choose another";
     is_kept.then_some(()).ok_or_else(|| io::Error::other(why))
 }

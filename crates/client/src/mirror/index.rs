@@ -268,10 +268,7 @@ impl<'t> Tables<'t> {
         for (key, top) in self.tops()? {
             let stock = stocks.entry(key.split('@').next().unwrap_or(&key).into()).or_default();
             let (first, end) = (format!("{key}/"), format!("{key}0"));
-            let is_closed = self.row(&key)?.is_some_and(|row| row.item == Item::ClosedFolder);
-            if top.planned == Planned::Done && !is_closed
-                || self.rows.range(&*first..&*end)?.next().is_some()
-            {
+            if top.planned == Planned::Done || self.rows.range(&*first..&*end)?.next().is_some() {
                 stock.held.extend(top.source().cloned());
             }
             stock.tops.insert(key, top);

@@ -72,7 +72,8 @@ impl Run<'_> {
     pub(super) async fn withdraw(&self) -> Result<(), Error> {
         let Some(Survey { found, .. }) = self.on_disk(survey).await? else { return Ok(()) };
         let judge = |found| async {
-            let mut steps = self.judge(found, &Places::new()).await?;
+            // A file that cannot be read must not hold the others up. The run fails at it later.
+            let mut steps = self.judge(found, &Places::new()).await.unwrap_or_default();
             steps.retain(|step| !matches!(step, Step::Shelve(_, _, None)));
             Ok(steps)
         };
@@ -494,11 +495,14 @@ impl Folder {
                 })
             })?;
         }
-        for (slot, path, _) in shelved {
+        // All are tried, as one that cannot be moved must not keep a withdrawn one in the mirror.
+        let shelve = |(slot, path, _): (String, &PathBuf, _)| {
             let to = disk.shelve(path, &slot)?;
             let made = to.ancestors().skip(1).take_while(|it| it.starts_with(&disk.shelf));
             touched.extend(made.chain([folder_of(path)]).map(Path::to_owned));
-        }
+            Ok::<_, Error>(())
+        };
+        Vec::from_iter(shelved.into_iter().map(shelve)).into_iter().collect::<Result<(), _>>()?;
         for step in &mut steps {
             if let Step::Place(from, key, file) = step {
                 touched.insert(disk.path(parent(key)));

@@ -40,7 +40,8 @@ impl Versions {
         newest: &CollectionVersion,
     ) -> Result<Option<(Self, Vec<(u64, Error)>)>, Error> {
         let last = self.read.last_key_value().map(|(number, it)| (*number, it.clone()));
-        let is_known = self.unread.is_empty() && self.read.values().all(|it| it.record != UNKNOWN);
+        let is_known =
+            self.unread.is_empty() && last.as_ref().is_some_and(|(_, it)| it.record != UNKNOWN);
         if is_known && last.as_ref().is_some_and(|(_, it)| it.record == newest.address()) {
             return Ok(None);
         }

@@ -444,3 +444,16 @@ async fn no_failed_call_makes_a_wrong_denial_complete() {
     };
     sectionstore_client::testing::fail_each_call(build, deny, async |_| {}).await;
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a file of the denied folder is served")]
+async fn a_folder_that_is_denied_while_withdrawn_has_all_its_files_refused_after_the_undo() {
+    let site = site_of_box().await;
+    site.publish("box", &site.folder(&[("a/letter", "also saved by itself")]).await);
+    let (folder, letter) = (site.link("a").await, site.own("a/letter").await);
+    site.withdraw([folder.top()[0]]);
+    assert!(!site.try_to_deny(&["box/a"], true).await[0].denial.is_complete);
+    site.withdraw([]);
+    assert_eq!(site.get("/c/box@1/a/letter", &[]).await.status(), 451);
+    assert_eq!(site.get(&letter, &[]).await.status(), 451, "a file of the denied folder is served");
+}

@@ -138,6 +138,27 @@ async fn a_file_that_is_withdrawn_during_a_run_leaves_every_path() {
 }
 
 #[tokio::test]
+async fn a_withdrawn_file_that_cannot_be_moved_keeps_no_other_in_the_mirror() {
+    for [stuck, other] in [["1", "2"], ["2", "1"]] {
+        let archive = Archive::of(&["1", "2"]).await;
+        archive.run(PLAIN).await;
+        let (top, Link::File(link)) = (archive.dir().join("maps"), archive.link(stuck).await)
+        else {
+            unreachable!()
+        };
+        let mirror = Mirror::open(&archive.dir(), Hash([1; 32])).unwrap();
+        let disk = &mirror.0.disk;
+        let slot = disk.slot_for(&disk.path(&format!("maps/{stuck}")), Some(&link));
+        fs::write(disk.shelf.join(slot), "in the way").unwrap();
+        drop(mirror);
+        archive.withdraw(stuck).await;
+        archive.withdraw(other).await;
+        archive.run_with(archive.newest(), Faults::default(), PLAIN).await.0.unwrap_err();
+        assert!(!top.join(other).exists());
+    }
+}
+
+#[tokio::test]
 async fn a_name_that_the_network_has_lost_still_follows_withdrawals_also_with_a_new_index() {
     let mut archive = Archive::of(&["closed", "open"]).await;
     archive.put("second", "second").await;
