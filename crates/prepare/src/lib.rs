@@ -69,10 +69,6 @@ struct Facts {
     hash: String,
     /// The places of its pages among the file's pictures, as a TIFF may hold previews too. Or why it is unusable.
     pages: Result<Vec<u32>, String>,
-    /// Whether its colours need converting, as outputs carry no profile.
-    has_profile: bool,
-    /// Whether it holds more than one picture, if only a preview.
-    has_several: bool,
 }
 
 /// What can be made of a file.

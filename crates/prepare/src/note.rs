@@ -50,6 +50,9 @@ pub struct Made {
     pub hash: String,
     pub source: String,
     pub source_hash: String,
+    /// Whether it is a text with only its own page's words. One from release 0.6.0 may have more, and is made again.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_cropped: bool,
 }
 
 /// A file of the staff's that is, or was, a sheet's form.

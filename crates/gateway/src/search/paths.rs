@@ -5,9 +5,25 @@
 use std::ops::Range;
 
 use sectionstore_client::sheets::{MADE, TABLE};
-use tantivy::tokenizer::PreTokenizedString;
+use tantivy::tokenizer::{PreTokenizedString, Token};
 
 use super::words::analyzer;
+
+/// A word, and what stands for it before a number. Else the surname Page would find every `page_7.txt`.
+const PAGE: (&str, &str) = ("page", "#page");
+
+fn is_a_number(word: &str) -> bool {
+    word.starts_with(|c: char| c.is_ascii_digit())
+}
+
+/// A phrase's `words` as a numbered page's path has them, if that is otherwise and the whole `query` has a number.
+pub(super) fn as_numbered(words: &[String], query: &[Vec<String>]) -> Option<Vec<String>> {
+    let is_meant =
+        words.iter().any(|it| it == PAGE.0) && query.iter().flatten().any(|it| is_a_number(it));
+    is_meant.then(|| {
+        words.iter().map(|it| if it == PAGE.0 { PAGE.1.into() } else { it.clone() }).collect()
+    })
+}
 
 /// Where `path` has the folder of what `prepare` makes, and the next name.
 fn made(path: &str) -> Option<Range<usize>> {
@@ -29,11 +45,16 @@ pub(super) fn is_note(path: &str) -> bool {
 
 /// A note has none. Nor has a volume's table, which is known by its name and as it `has_no_text`.
 pub(super) fn words(path: String, has_no_text: bool) -> PreTokenizedString {
-    let (mut tokens, made) = (Vec::new(), made(&path).unwrap_or_default());
+    let (mut tokens, made) = (Vec::<Token>::new(), made(&path).unwrap_or_default());
     if !(is_note(&path) || has_no_text && path.rsplit('/').next() == Some(TABLE)) {
         analyzer().token_stream(&path).process(&mut |word| {
             tokens.extend((!made.contains(&word.offset_from)).then(|| word.clone()));
         });
+    }
+    for at in 1..tokens.len() {
+        if tokens[at - 1].text == PAGE.0 && is_a_number(&tokens[at].text) {
+            tokens[at - 1].text = PAGE.1.into();
+        }
     }
     PreTokenizedString { text: path, tokens }
 }

@@ -15,6 +15,7 @@ use tantivy::snippet::SnippetGenerator;
 use tantivy::{Result, Score, Searcher, Term};
 
 use super::index::{JOINED, PATH, WORDS};
+use super::paths;
 use super::words::{Phrases, start};
 
 /// The words of one segment that all of a search's stars stand for. Misread words make most of them.
@@ -54,8 +55,12 @@ impl<'a> Queries<'a> {
 
     pub fn anywhere(&mut self, words: &[String]) -> Result<Box<dyn Query>> {
         let text = vec![self.phrase(WORDS, words)?, self.phrase(JOINED, words)?];
-        let text = Box::new(DisjunctionMaxQuery::new(text));
-        Ok(Box::new(BooleanQuery::union(vec![text, self.phrase(PATH, words)?])))
+        let mut places =
+            vec![Box::new(DisjunctionMaxQuery::new(text)) as _, self.phrase(PATH, words)?];
+        if let Some(words) = paths::as_numbered(words, &self.phrases.0) {
+            places.push(self.phrase(PATH, &words)?);
+        }
+        Ok(Box::new(BooleanQuery::union(places)))
     }
 
     /// A snippet is chosen for its rarest words.

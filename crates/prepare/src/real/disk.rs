@@ -203,7 +203,7 @@ impl Folder for Disk<'_> {
                 .ok_or_else(absent)?,
             _ => self.tools.of_picture(
                 product,
-                (File::open(path)?, facts, *place),
+                (File::open(path)?, *place),
                 (&self.work, &self.draft()),
             )?,
         };

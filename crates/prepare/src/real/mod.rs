@@ -4,6 +4,7 @@ mod disk;
 mod inspection;
 mod probe;
 mod stamps;
+mod tiff;
 mod tools;
 
 use std::collections::BTreeSet;

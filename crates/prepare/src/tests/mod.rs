@@ -143,7 +143,7 @@ impl Folder for Within<'_> {
         let bytes = self.read(path)?.ok_or(io::ErrorKind::NotFound)?;
         let pages = Vec::from_iter(0..bytes.split(|it| *it == b'|').count() as u32);
         let pages = if bytes == b"damaged" { Err("it is no picture".into()) } else { Ok(pages) };
-        Ok(Facts { hash: hash(&bytes), pages, has_profile: false, has_several: false })
+        Ok(Facts { hash: hash(&bytes), pages })
     }
 
     fn make(&self, product: Product, source: &str, _: &Facts, page: usize) -> io::Result<Vec<u8>> {

@@ -37,7 +37,9 @@ impl Run<'_> {
             true => self.folder.examine(&made.source).ok().map(|it| it.hash),
             false => self.stock().current.get(&made.source).map(|it| it.1.clone()),
         };
-        if source.as_ref() == Some(&made.source_hash) {
+        let is_too_old =
+            path.starts_with(&folder_of(Product::Text)) && !made.is_cropped && made.hash == hash;
+        if source.as_ref() == Some(&made.source_hash) && !is_too_old {
             self.stock().current.insert(path.into(), (made.clone(), hash));
             return Ok(());
         }
@@ -194,8 +196,12 @@ impl Run<'_> {
                 return Ok(None);
             }
         };
-        let made =
-            Made { hash: hash(&bytes), source: source.into(), source_hash: facts.hash.clone() };
+        let made = Made {
+            hash: hash(&bytes),
+            source: source.into(),
+            source_hash: facts.hash.clone(),
+            is_cropped: product == Product::Text,
+        };
         self.folder.append(NOTE, &note::lines([Entry::Made(path.clone(), made.clone())]))?;
         match self.folder.write(&path, &bytes) {
             Err(why) if why.kind() == io::ErrorKind::InvalidFilename => {

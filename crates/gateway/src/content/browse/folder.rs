@@ -5,8 +5,8 @@ use std::borrow::Borrow;
 use std::collections::{BTreeMap, HashSet};
 
 use maud::{Markup, html};
-use sectionstore_client::sheets::{About, TABLE};
-use sectionstore_client::{FolderEntry, FolderLink, Link, Reference, escape};
+use sectionstore_client::sheets::{About, MADE, TABLE, Volume};
+use sectionstore_client::{FolderEntry, FolderLink, Link, Reference, escape, spelling};
 
 use super::sheets::Sheets;
 use super::{
@@ -203,6 +203,8 @@ async fn contents(
                     let is_opening = visit.asked.sheet().is_none_or(|it| it <= ROWS);
                     let mut scans = sheets.volume.sheets.iter().filter_map(|it| it.scan());
                     let has_images = scans.any(|it| media::image_rank(it).is_some());
+                    let markup =
+                        html! { (other_folders(visit, window, &sheets.volume).await?) (markup) };
                     return Ok(Contents { markup, is_opening, has_images });
                 }
                 None => (unread, true),
@@ -216,12 +218,7 @@ async fn contents(
         None => (unread, false),
     };
     let rows = Vec::from_iter(window.rows.values().take(ROWS));
-    let mut served = Vec::new();
-    for entry in &rows {
-        served.extend(visit.admitted.serves(entry).await?.then_some(*entry));
-    }
-    let abouts = visit.abouts(&served).await;
-    let served = HashSet::<&str>::from_iter(served.iter().map(|it| &*it.name));
+    let table = table(visit, &rows, Some("count")).await?;
     let filter = &visit.asked.q;
     let all = if is_volume { format!("{here}?files") } else { here.clone() };
     let markup = html! {
@@ -236,18 +233,55 @@ async fn contents(
                 }
             }
         }
-        @if !rows.is_empty() {
-            table .entries aria-describedby="count" {
-                thead { tr { th scope="col" { "Name" } th .n scope="col" { "Size" } } }
-                tbody { @for entry in &rows {
-                    (row(entry, served.contains(&*entry.name), abouts.get(&*entry.name), &here))
-                } }
-            }
-        }
+        (table)
         (pager(window, filter, (&here, &all)))
     };
     let has_images = window.rows.values().any(|entry| media::image_rank(&entry.name).is_some());
     Ok(Contents { markup, is_opening: filter.trim().is_empty() && window.before == 0, has_images })
+}
+
+/// The folders within a `volume` that have none of its sheets' forms. They may be volumes themselves.
+async fn other_folders(
+    visit: &PageRequest<'_>,
+    window: &KeptEntries,
+    volume: &Volume,
+) -> Result<Markup, Problem> {
+    let forms = volume.sheets.iter().flat_map(|it| it.forms());
+    let own = forms.filter_map(|it| it.1.split_once('/')).map(|it| it.0).chain([MADE]);
+    let own =
+        HashSet::<_>::from_iter(HashSet::<_>::from_iter(own).into_iter().map(spelling::canonical));
+    let folders =
+        Vec::from_iter(window.rows.values().filter(|it| matches!(it.link, Link::Folder(_))));
+    let others =
+        folders.iter().take(ROWS).filter(|it| !own.contains(&spelling::canonical(&it.name)));
+    let others = Vec::from_iter(others.copied());
+    Ok(html! {
+        (table(visit, &others, None).await?)
+        @if folders.len() > ROWS && !others.is_empty() {
+            p { a href={ (visit.folder_url(usize::MAX)) "?files" } { "Show all folders" } }
+        }
+    })
+}
+
+async fn table(
+    visit: &PageRequest<'_>,
+    rows: &[&FolderEntry],
+    described_by: Option<&str>,
+) -> Result<Markup, Problem> {
+    let (here, mut served) = (visit.folder_url(usize::MAX), Vec::new());
+    for entry in rows {
+        served.extend(visit.admitted.serves(entry).await?.then_some(*entry));
+    }
+    let abouts = visit.abouts(&served).await;
+    let served = HashSet::<&str>::from_iter(served.iter().map(|it| &*it.name));
+    Ok(html! { @if !rows.is_empty() {
+        table .entries aria-describedby=[described_by] {
+            thead { tr { th scope="col" { "Name" } th .n scope="col" { "Size" } } }
+            tbody { @for entry in rows {
+                (row(entry, served.contains(&*entry.name), abouts.get(&*entry.name), &here))
+            } }
+        }
+    } })
 }
 
 fn paragraphs(text: &str) -> Markup {

@@ -2,7 +2,8 @@
 
 use std::collections::HashMap;
 
-use axum::response::Response;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
 use futures_util::future::try_join_all;
 use maud::{Markup, html};
 use sectionstore_client::{FolderLink, Reference, escape};
@@ -125,6 +126,11 @@ pub(super) async fn answer(
     if !(1..=MOST_PAGES).contains(&page) {
         return Err(Problem::Limit(format!("the pages of hits go from 1 to {MOST_PAGES}")));
     }
+    if let (Err(Problem::Limit(why)), None) = (Phrases::parse(words), &asked.json) {
+        let note = html! { p .note { "Nothing has been searched, as " (why) "." } };
+        let page = visit.frame("", html! { (heading(visit, words)) (note) }).await;
+        return Ok((StatusCode::BAD_REQUEST, visit.send(page).await?).into_response());
+    }
     let found = find(visit, folder, words, page).await?;
     if asked.json.is_none() {
         return visit.send(show(visit, words, page, found).await).await;
@@ -193,6 +199,14 @@ fn row(visit: &PageRequest, hit: &Hit, words: &str) -> Markup {
     } }
 }
 
+fn heading(visit: &PageRequest, words: &str) -> Markup {
+    let here = visit.folder_url(usize::MAX);
+    html! {
+        h1 { "Search in " a href=(here) { bdi { (visit.name()) } } }
+        (form(&here, words))
+    }
+}
+
 async fn show(visit: &PageRequest<'_>, words: &str, page: usize, found: Hits) -> Markup {
     let Hits { hits, has_more, may_lack_some, has_wide_star, left_out } = found;
     let left_out = Vec::from_iter(left_out.iter().filter(|it| *it.1 > 0).map(|(kind, count)| {
@@ -201,8 +215,7 @@ async fn show(visit: &PageRequest<'_>, words: &str, page: usize, found: Hits) ->
     let (here, before) = (visit.folder_url(usize::MAX), (page - 1) * HITS_PER_PAGE);
     let to = |page| format!("{here}?search={}&page={page}", escape(words));
     let main = html! {
-        h1 { "Search in " a href=(here) { bdi { (visit.name()) } } }
-        (form(&here, words))
+        (heading(visit, words))
         @if may_lack_some {
             p .note { "This gateway has not read all texts of this folder as it is here, so hits may be missing." }
         }
@@ -211,6 +224,7 @@ async fn show(visit: &PageRequest<'_>, words: &str, page: usize, found: Hits) ->
         }
         p #count {
             @match hits.len() {
+                0 if page > 1 => "No more records",
                 0 => "No records",
                 count if has_more || page > 1 => { "Records " (number(before + 1)) " to " (number(before + count)) }
                 1 => "1 record",
@@ -222,7 +236,8 @@ async fn show(visit: &PageRequest<'_>, words: &str, page: usize, found: Hits) ->
         @if let Some((last, others)) = left_out.split_last() {
             p #left-out { small {
                 "The words inside " (others.join(", ")) @if !others.is_empty() { " and " } (last)
-                " in this folder have not been searched. Such files are found only by their names."
+                " in this folder have not been searched. Such files are found only by their names, and by their "
+                "transcripts if they have any."
             } }
         }
         ul .hits { @for hit in &hits { (row(visit, hit, words)) } }

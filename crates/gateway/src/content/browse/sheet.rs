@@ -60,6 +60,10 @@ pub(super) async fn page(
         let mime = if scan.path == found.within { Some(mime) } else { media::by_name(scan.path) };
         record::shown(mime.unwrap_or_default(), &(lasting.clone() + &scan.href()), &heading)
     });
+    let others = sheet.forms.iter().filter(|it| it.role == Role::Other && !it.is_shared);
+    let recordings = others.filter_map(|it| Some((media::by_name(it.path)?, it)));
+    let is_still = sheet.scan().is_some_and(|it| media::image_rank(it.path).is_some());
+    let recordings = recordings.filter(|it| is_still && it.0.starts_with("audio/")).take(1);
     let depth = found.folder.split_terminator('/').count();
     let cited = Vec::from_iter([&about.title, &about.date].into_iter().flatten().chain([&heading]));
     let main = html! {
@@ -76,7 +80,9 @@ pub(super) async fn page(
         }
         div .sheet .both[scan.is_some() && transcript.is_some()] {
             @if let Some(scan) = scan {
-                div { (scan) }
+                div { (scan) @for (mime, form) in recordings {
+                    (record::shown(mime, &(lasting.clone() + &form.href()), &heading))
+                } }
             } @else if sheet.form(Role::Master).is_some() {
                 p .note { "This sheet has no image of its own. You can download the file that holds it." }
             }

@@ -9,8 +9,8 @@ use std::convert::Infallible;
 use html5gum::emitters::callback::{Callback, CallbackEmitter, CallbackEvent};
 use html5gum::{Emitter, ForwardingEmitter, Span, State, Tokenizer};
 
-use super::Words;
 use super::page::Page;
+use super::{HYPHENS, Words};
 
 /// Elements that end no word, unless a number or a capital follows.
 const WITHIN_WORDS: &str = "b i em strong sub font small wbr hi ex supplied unclear charparams";
@@ -25,7 +25,7 @@ const WORDS_BREAKS: &str = "p tc tab ptab br cr sym nobreakhyphen del deltext in
 /// The elements of ALTO, HTML, TEI and ABBYY before which a line ends, and hOCR's classes.
 const LINES: &str = "textline br p div li tr h1 h2 h3 h4 h5 h6 head l lb line";
 const LINE_CLASSES: &str = "ocr_line ocrx_line ocr_header ocr_caption ocr_textfloat";
-const ATTRIBUTES: &str = "break class content id subs_content subs_type";
+const ATTRIBUTES: &str = "break class content id index regionref subs_content subs_type";
 
 fn has(list: &str, name: &str) -> bool {
     list.split(' ').any(|it| it == name)
@@ -147,7 +147,13 @@ impl Callback<Infallible, ()> for Reader<'_> {
         let (state, text) = (&mut self.state, String::from_utf8_lossy);
         match event {
             CallbackEvent::CloseStartTag { self_closing } if state.page.is_some() => {
-                state.page.as_mut().filter(|_| !self_closing)?.start(&state.tag);
+                let get =
+                    |wanted| state.attributes.iter().find(|it| it.0 == wanted).map(|it| &*it.1);
+                let page = state.page.as_mut()?;
+                page.start(&state.tag, ["id", "index", "regionref"].map(get));
+                if self_closing {
+                    page.end(&state.tag);
+                }
             }
             CallbackEvent::EndTag { name } if state.page.is_some() => {
                 state.page.as_mut()?.end(&local(name));
@@ -194,9 +200,9 @@ impl Reader<'_> {
         let root = state.root.get_or_insert_with(|| name.clone());
         state.page = (root == "pcgts").then(Page::default);
         let is_code = has("script style", name) && (self.is_html || has("html svg", root));
-        // ALTO's description is of the program that made it. Tesseract can list the letters that it did not choose.
+        // ALTO's description is of the program that made it. It and Tesseract can list the readings that were not chosen.
         let is_unseen = is_code
-            || name == "description" && root == "alto"
+            || has("description alternative", name) && root == "alto"
             || get("class") == Some("ocr_symbol")
             || get("id").is_some_and(|id| id.starts_with("lstm_choices"));
         let is_word = get("class").is_some_and(|classes| has(classes, "ocrx_word"));
@@ -229,7 +235,7 @@ impl Reader<'_> {
                             whole
                         });
                         self.words.joined.end_word();
-                        self.words.joined.push(content);
+                        self.words.joined.push(content.trim_end_matches(HYPHENS));
                     }
                     _ => self.words.push(content),
                 }
