@@ -130,12 +130,8 @@ impl Add {
             findings.iter_mut().for_each(|it| it.denial.note.clone_from(&self.note));
             // The search of a large archive takes long, and the record itself must not wait for it.
             write(&mut findings)?;
-            let sheets = Sheets::bring(
-                (resolver.reader(), self.forms),
-                &mut findings,
-                client.network().params().chunk_bytes(),
-            )
-            .await;
+            let sheets =
+                Sheets::bring((resolver.reader(), self.forms), &mut findings, client).await;
             search.finish(client, &resolver, &mut findings, &list).await?;
             write(&mut findings)?;
             Ok((findings, sheets))

@@ -3,12 +3,12 @@
 use std::collections::{BTreeSet, HashSet};
 use std::time::Duration;
 
-use sectionstore_client::{Reader, Reference};
+use sectionstore_client::{Client, Reader, Reference};
 use sectionstore_gateway::Finding;
 use serde_json::Value;
 use tokio::time::{Instant, timeout_at};
 
-use crate::other_forms::{NamedFile, OnlyFile, argument, wholes};
+use crate::other_forms::{NamedFile, Newest, OnlyFile, argument, wholes};
 
 /// Half of what a denial can hold.
 const MOST_CHUNKS: u64 = 1_000_000;
@@ -30,8 +30,10 @@ impl Sheets {
     pub async fn bring(
         (reader, flag): (&Reader, OnlyFile),
         findings: &mut [Finding],
-        chunk_bytes: usize,
+        client: &Client,
     ) -> Vec<Self> {
+        let newest = Newest::of(client, findings.iter().map(|it| it.record.root.clone())).await;
+        let chunk_bytes = client.network().params().chunk_bytes();
         // The newest come first, as the time for tables may run out.
         let files = findings.iter().enumerate().flat_map(|(nth, it)| {
             it.found_in.iter().rev().map(move |(root, top)| {
@@ -40,7 +42,7 @@ impl Sheets {
             })
         });
         let (owners, files): (Vec<_>, Vec<_>) = files.unzip();
-        let found = flag.find(reader, &files, MOST_CHUNKS * chunk_bytes as u64).await;
+        let found = flag.find((reader, &newest), &files, MOST_CHUNKS * chunk_bytes as u64).await;
         let mut all = Vec::from_iter(findings.iter().map(|_| Self::default()));
         let (mut seen, mut has_warned) = (HashSet::new(), HashSet::new());
         let (deadline, mut listed) = (Instant::now() + PATIENCE, HashSet::new());

@@ -8,11 +8,12 @@ mod wholes;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use sectionstore_client::sheets::{Belonging, Role, TABLE, Volume};
-use sectionstore_client::{FileLink, Link, Reader, Reference, spelling};
+use sectionstore_client::{Client, FileLink, Link, Name, Reader, Reference, Root, spelling};
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout_at};
 
@@ -21,6 +22,9 @@ use crate::console::{count, quoted};
 
 /// A takedown may be urgent, and waits no longer for all its tables.
 const PATIENCE: Duration = Duration::from_secs(30);
+const NEWEST_PATIENCE: Duration = Duration::from_secs(10);
+/// The sheets that one warning names.
+const SHEETS_SHOWN: usize = 10;
 pub const KEPT_VOLUMES_BYTES: u64 = 64 << 20;
 const FILES_AT_ONCE: usize = 16;
 
@@ -37,6 +41,35 @@ pub struct NamedFile {
     pub at: Reference,
     /// Where its path starts.
     pub top: Link,
+}
+
+/// The tops of the newest versions of some names. A name that could not be looked up has none.
+#[derive(Default)]
+pub struct Newest(HashMap<Name, Option<Link>>);
+
+impl Newest {
+    /// For the names among the `roots`.
+    pub async fn of(client: &Client, roots: impl Iterator<Item = Root>) -> Self {
+        let (mut found, deadline) = (HashMap::new(), Instant::now() + NEWEST_PATIENCE);
+        for root in roots {
+            if let Root::Name(name, _) = root
+                && !found.contains_key(&name)
+            {
+                let top = Reference::new(Root::Name(name.clone(), None), "");
+                // The warning for a failure comes with each volume that it concerns.
+                let top =
+                    timeout_at(deadline, client.resolve(&top)).await.ok().and_then(Result::ok);
+                found.insert(name, top.map(|it| it.link));
+            }
+        }
+        Self(found)
+    }
+
+    /// None unless a later version than the `file`'s may be the newest, and then that one's top, if it is known.
+    fn beside(&self, file: &NamedFile) -> Option<Option<&Link>> {
+        let Root::Name(name, _) = &file.at.root else { return None };
+        self.0.get(name).map(Option::as_ref).filter(|it| *it != Some(&file.top))
+    }
 }
 
 /// What becomes of a sheet's other form.
@@ -72,13 +105,17 @@ pub struct OtherForms {
     pub forms: Vec<OtherForm>,
     pub warnings: Vec<String>,
     stated: Option<Belonging>,
+    /// The same volume in the newest version, if the file is an earlier one's.
+    newest: Option<Arc<Volume>>,
+    /// The forms that the newest version has too, of sheets that only a replaced master has brought.
+    spared: HashSet<FileLink>,
 }
 
 impl OnlyFile {
     /// For each of the `files`. The forms that are taken have up to `room` bytes in all.
     pub async fn find(
         self,
-        reader: &Reader,
+        (reader, newest): (&Reader, &Newest),
         files: &[NamedFile],
         mut room: u64,
     ) -> Vec<OtherForms> {
@@ -86,7 +123,8 @@ impl OnlyFile {
         let (deadline, mut all) = (Instant::now() + PATIENCE, Vec::new());
         for files in files.chunks(FILES_AT_ONCE) {
             all.extend(
-                join_all(files.iter().map(|it| OtherForms::look(reader, it, deadline))).await,
+                join_all(files.iter().map(|it| OtherForms::look(reader, (it, newest), deadline)))
+                    .await,
             );
         }
         // By the volumes' tops and folders.
@@ -98,11 +136,12 @@ impl OnlyFile {
             }
         }
         let staying =
-            HashMap::<_, HashSet<_>>::from_iter(going.into_iter().map(|(key, (volume, going))| {
+            HashMap::<_, HashSet<_>>::from_iter(going.iter().map(|(key, (volume, going))| {
                 let files =
                     volume.files().filter(|(_, of)| !of.iter().any(|it| going.contains(it)));
-                (key, files.map(|it| it.0.clone()).collect())
+                (key.clone(), files.map(|it| it.0.clone()).collect())
             }));
+        let going = HashMap::<_, _>::from_iter(going.into_iter().map(|(key, it)| (key, it.1)));
         let named = HashSet::<_>::from_iter(files.iter().map(|it| it.at.to_string()));
         let mut counted = HashSet::new();
         for (file, found) in files.iter().zip(&mut all) {
@@ -121,18 +160,32 @@ impl OnlyFile {
                     None => form.fate = Fate::TooLarge,
                 }
             }
+            let folder = found.stated.as_ref().map(|it| it.folder.clone());
+            let told = newest.beside(file).flatten().zip(folder).and_then(|it| going.get(&it));
+            found.warnings.extend(found.losses(file, told));
         }
         all
     }
 }
 
 impl OtherForms {
-    async fn look(reader: &Reader, file: &NamedFile, deadline: Instant) -> Self {
+    async fn look(
+        reader: &Reader,
+        (file, newest): (&NamedFile, &Newest),
+        deadline: Instant,
+    ) -> Self {
         let why = match timeout_at(deadline, reader.belonging(&file.top, &file.at.path)).await {
             Ok(Ok(Some(Belonging { folder, volume: Err(why), .. }))) => {
                 format!("the {TABLE} in {folder:?} cannot be used, as {why}")
             }
-            Ok(Ok(stated)) => return stated.map(|it| Self::of(it, file)).unwrap_or_default(),
+            Ok(Ok(None)) => return Self::default(),
+            Ok(Ok(Some(stated))) => {
+                let mut found = Self::of(stated, file);
+                if let Some(top) = newest.beside(file) {
+                    found.meet_newest(reader, (file, top), deadline).await;
+                }
+                return found;
+            }
             Ok(Err(cause)) => format!("a {TABLE} could not be looked for or read: {cause}"),
             Err(_) => format!("looking for a {TABLE} took too long"),
         };
@@ -171,7 +224,94 @@ impl OtherForms {
             )
         });
         let warnings = fault.chain(shared).chain(label).collect();
-        Self { places, forms: Vec::new(), warnings, stated: Some(stated) }
+        Self { places, forms: Vec::new(), warnings, stated: Some(stated), ..Self::default() }
+    }
+
+    /// Spares the sheets that only a shared master brings, and that the newest version has under another.
+    async fn meet_newest(
+        &mut self,
+        reader: &Reader,
+        (file, top): (&NamedFile, Option<&Link>),
+        deadline: Instant,
+    ) {
+        let Some(stated) = self.stated.clone() else { return };
+        let (Ok(volume), named) = (&stated.volume, spelling::canonical(&stated.within)) else {
+            return;
+        };
+        let look =
+            async { timeout_at(deadline, reader.belonging(top?, &file.at.path)).await.ok()?.ok() };
+        let Some(later) = look.await else {
+            return self.warnings.push(format!(
+                "the newest version of {:?} could not be read. Any of these files that it has go there too.",
+                stated.folder
+            ));
+        };
+        self.newest = later.filter(|it| it.folder == stated.folder).and_then(|it| it.volume.ok());
+        let Some(newest) = &self.newest else { return };
+        let kept = HashSet::<_>::from_iter(newest.files().map(|it| it.0));
+        let (before, spared) = (self.places.len(), &mut self.spared);
+        self.places.retain(|at| {
+            let is_replaced = |path: &str| volume.link(path).is_some_and(|it| !kept.contains(it));
+            let mut by = volume.sheets[*at].forms().filter(|it| is_at(it.1, &named));
+            let mut own = volume.own_files(*at);
+            if !by.all(|it| volume.sheets_of(it.1).len() > 1 && is_replaced(it.1))
+                || !own.next().is_some_and(|it| it.0 == Role::Image && kept.contains(it.2))
+            {
+                return true;
+            }
+            // Its text alone may have been redacted.
+            let has_changed = own.any(|it| !kept.contains(it.2));
+            spared.extend(
+                volume
+                    .own_files(*at)
+                    .map(|it| it.2)
+                    .filter(|it| has_changed && kept.contains(it))
+                    .cloned(),
+            );
+            has_changed
+        });
+        let staying = before - self.places.len();
+        self.warnings.extend((staying > 0).then(|| {
+            format!(
+                "{:?} also holds {} that the newest version has unchanged, whose own files stay public.",
+                file.at.to_string(),
+                count(staying, "sheet")
+            )
+        }));
+    }
+
+    /// The warning for the newest version's sheets that go with an earlier version's `file`, but for those that are `told`.
+    fn losses(&self, file: &NamedFile, told: Option<&HashSet<usize>>) -> Option<String> {
+        let (stated, newest) = (self.stated.as_ref()?, self.newest.as_ref()?);
+        let (volume, named) = (stated.volume.as_ref().ok()?, spelling::canonical(&stated.within));
+        let paths = volume.sheets.iter().flat_map(|it| it.forms()).filter(|it| is_at(it.1, &named));
+        let mut going = HashSet::<_>::from_iter(
+            paths.filter_map(|it| volume.link(it.1)).cloned().map(Link::File),
+        );
+        going.extend(self.taken().map(|it| it.1.clone()));
+        let is_lost = |at: &usize| {
+            let mut scans =
+                newest.own_files(*at).filter(|it| matches!(it.0, Role::Image | Role::Master));
+            scans.any(|it| going.contains(&Link::File(it.2.clone())))
+                && told.is_none_or(|it| !it.contains(at))
+        };
+        let lost = Vec::from_iter((0..newest.sheets.len()).filter(is_lost));
+        let words = |at: &usize| format!("{} ({:?})", at + 1, newest.sheets[*at].label);
+        let shown = Vec::from_iter(lost.iter().take(SHEETS_SHOWN).map(words)).join(", ");
+        let moved = match !lost.is_empty() && volume.across(newest).has_moved {
+            true => format!(
+                " Sheets have moved since, so look whether {:?} is the one that you mean.",
+                file.at.to_string()
+            ),
+            false => String::new(),
+        };
+        let more = if lost.len() > SHEETS_SHOWN { ", ..." } else { "" };
+        (!lost.is_empty()).then(|| {
+            format!(
+                "the newest version has the same scans, and loses {} unless those are spared: {shown}{more}.{moved}",
+                count(lost.len(), "sheet")
+            )
+        })
     }
 
     /// None unless a sheet goes with the file.
@@ -187,7 +327,9 @@ impl OtherForms {
         let (mut forms, mut seen, mut is_alike) = (Vec::new(), BTreeSet::new(), false);
         for (role, path) in self.places.iter().flat_map(|at| volume.sheets[*at].forms()) {
             let link = volume.link(path);
-            if link.is_some_and(|it| it.bytes() == 0) || !seen.insert(spelling::canonical(path)) {
+            if link.is_some_and(|it| it.bytes() == 0 || self.spared.contains(it))
+                || !seen.insert(spelling::canonical(path))
+            {
                 continue;
             }
             let fate = match link {
@@ -232,9 +374,9 @@ impl OtherForms {
 
     /// Whether the table gives this very file to any sheet.
     pub fn is_stated(&self, path: &str, link: &Link) -> bool {
-        self.volume().is_some_and(|(stated, volume)| {
+        self.stated.as_ref().is_some_and(|stated| {
             let within = path.strip_prefix(&stated.path("")).unwrap_or_default();
-            matches!(link, Link::File(file) if volume.link(within) == Some(file))
+            matches!((link, &stated.volume), (Link::File(file), Ok(it)) if it.link(within) == Some(file))
         })
     }
 

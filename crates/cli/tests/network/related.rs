@@ -235,3 +235,69 @@ fn a_sheets_folder_or_a_many_paged_master_takes_what_is_made_of_it_and_suggests_
     }
     Ok(())
 }
+
+/// Publishes a volume with these pages, in one master if it `is_bound`. A page's text has only its first letter.
+fn publish_pages(shell: &Shell, pages: &str, is_bound: bool) -> Result<u64> {
+    let master = if is_bound { "book.pdf" } else { "$n.tif" };
+    shell.script(&format!(
+        "rm -rf v; mkdir v; cd v; echo label,image,thumbnail,master,text > sheets.csv; n=0
+        for it in {pages}; do n=$((n + 1)); echo picture $it > $n.jpg; echo ${{it:0:1}} > $n.txt
+            echo scan $it >> {master}; echo $it,$n.jpg,,{master},$n.txt >> sheets.csv; done
+        cd ..; sectionstore rm sample/v --yes --no-wait || true"
+    ))?;
+    Ok(shell.json("put v --into sample/v --no-wait")?["version"].as_u64().unwrap())
+}
+
+/// Withdraws `what`, runs the command that this gives for the same record, and gives all that was said.
+fn withdraw_as_advised(shell: &Shell, dir: &std::path::Path, what: &str) -> Result<String> {
+    let said = shell.run(&format!("steward withdraw {what} --dir {} --yes", dir.display()))?;
+    let advice = said.lines().find_map(|it| it.strip_prefix("To cover all of these: "));
+    let more = advice.map(|it| shell.script(&format!("{it} --yes"))).transpose()?;
+    Ok(said + &more.unwrap_or_default())
+}
+
+/// The contents of the pictures that readers get of the volume in these versions.
+fn pictures(shell: &Shell, versions: [u64; 2]) -> Result<[String; 2]> {
+    let [old, new] = versions.map(|version| {
+        shell.script(&format!(
+            "for n in 1 2 3 4 5; do sectionstore get sample@{version}/v/$n.jpg -o - || true; done | cut -c9- | xargs"
+        ))
+    });
+    Ok([old?, new?])
+}
+
+#[test]
+fn withdrawing_an_earlier_master_leaves_the_sheets_that_the_newest_version_has_under_another()
+-> Result<()> {
+    let network = start("--nodes 5 --elders 4 --gateways 0");
+    let (shell, dir) = (Shell::of(&network), network.dir().join("steward"));
+    let versions =
+        [publish_pages(&shell, "a b c d", true)?, publish_pages(&shell, "a b c d2", true)?];
+    let said =
+        shell.json(&format!("deny add sample@{}/v/book.pdf --deny-list denied", versions[0]))?;
+    let forms = said["denials"][0]["forms"].to_string();
+    assert!(forms.contains("4.jpg") && !forms.contains("1.jpg"), "{forms}");
+    let said = withdraw_as_advised(&shell, &dir, "sample/v/2.jpg")?;
+    assert!(said.contains("3 sheets that the newest version has unchanged"), "{said}");
+    assert_eq!(pictures(&shell, versions)?, ["a c", "a c d2"]);
+    let said = withdraw_as_advised(&shell, &dir, &format!("sample@{}/v/1.jpg", versions[0]))?;
+    assert!(said.contains("loses 1 sheet unless those are spared: 1 (\"a\")"), "{said}");
+    Ok(())
+}
+
+#[test]
+fn a_withdrawal_finds_a_renumbered_sheets_earlier_scan_and_names_no_other_sheet() -> Result<()> {
+    let network = start("--nodes 5 --elders 4 --gateways 0");
+    let (shell, dir) = (Shell::of(&network), network.dir().join("steward"));
+    let versions =
+        [publish_pages(&shell, "a b c d", false)?, publish_pages(&shell, "new a2 x c d", false)?];
+    withdraw_as_advised(&shell, &dir, "sample/v/2.jpg")?;
+    assert_eq!(pictures(&shell, versions)?, ["b c d", "new x c d"]);
+    // No byte says that this was `b`.
+    let said = withdraw_as_advised(&shell, &dir, "sample/v/3.jpg")?;
+    let earlier = |name| format!("sample@{}/v/{name}", versions[0]);
+    assert!(said.contains("have other names") && said.contains(&earlier("2.jpg")), "{said}");
+    assert!(!said.contains(&earlier("3.")), "{said}");
+    assert_eq!(pictures(&shell, versions)?, ["b c d", "new c d"]);
+    Ok(())
+}

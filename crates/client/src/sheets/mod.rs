@@ -5,6 +5,7 @@
 //! takedown follows whatever that states. A volume's title is in its [`About`].
 
 mod about;
+mod across;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -17,6 +18,7 @@ use quick_cache::sync::Cache;
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
 
 pub use self::about::{ABOUT, About, MOST_ABOUT_BYTES};
+pub use self::across::Across;
 pub use self::table::{BadTable, MOST_BYTES, MOST_FORMS, MOST_SHEETS, Role, Sheet, TABLE, Table};
 use crate::{Error, FileLink, FolderLink, Link, Reader, spelling};
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures_util::future::{join_all, ready};
 use futures_util::{StreamExt, TryStreamExt};
 use sectionstore_client::forms::Kinship;
-use sectionstore_client::sheets::{Belonging, TABLE};
+use sectionstore_client::sheets::{Belonging, TABLE, Volume};
 use sectionstore_client::{
     Client, CollectionVersion, Difference, Error, Link, Reader, Reference, Root,
 };
@@ -151,11 +151,19 @@ impl Related {
         }
         if let (Root::Name(name, _), Some(named)) = (root, top.version) {
             let number = named.number();
-            self.look_back(reader, (named, number), &targets, &folders).await;
+            let mut sheets = Vec::new();
+            for Reference { path, .. } in paths {
+                // The look at this version has told of a failure.
+                let stated = timeout(PATIENCE.1, reader.belonging(&top.link, path)).await;
+                let Ok(Ok(stated)) = stated else { break };
+                sheets.extend(stated.filter(|it| it.sheets().count() == 1));
+            }
+            let targets = (&targets[..], &sheets[..]);
+            self.look_back(reader, (named, number), targets, &folders).await;
             let newest =
                 client.resolve(&Reference::new(Root::Name(name.clone(), None), "")).await?;
             if let Some(newest) = newest.version.filter(|it| it.number() > number) {
-                self.look_back(reader, (newest, number), &targets, &folders).await;
+                self.look_back(reader, (newest, number), targets, &folders).await;
             }
         }
         Ok(())
@@ -167,7 +175,7 @@ impl Related {
         &mut self,
         reader: &Reader,
         (newest, number): (CollectionVersion, u64),
-        targets: &[(&str, Target<'_>)],
+        (targets, sheets): (&[(&str, Target<'_>)], &[Belonging]),
         folders: &BTreeSet<String>,
     ) {
         let (mut last, mut seen) = (newest.root(), HashSet::new());
@@ -185,7 +193,19 @@ impl Related {
             ready(state.clone().is_none_or(|it| seen.insert(it)) && version.number() != number)
         });
         let looks = changed.map_ok(|(version, _)| async move {
-            Ok((version.root(), look(reader, (&version.root(), version.link()), targets).await.0))
+            let at = (&version.root(), version.link());
+            let mut related = look(reader, at, targets).await.0;
+            for named in sheets.chunk_by(|a, b| a.folder == b.folder) {
+                // That look has told of a failure.
+                let other = reader.belonging(at.1, &named[0].path(TABLE)).await.ok().flatten();
+                if let (Some(Belonging { folder, volume: Ok(other), .. }), Ok(volume)) =
+                    (other, &named[0].volume)
+                    && folder == named[0].folder
+                {
+                    related.follow_bytes((named, volume), (at.0, &other));
+                }
+            }
+            Ok((version.root(), related))
         });
         let work = async {
             let mut looks = pin!(looks.try_buffered(VERSIONS_AT_ONCE));
@@ -202,6 +222,45 @@ impl Related {
             Err(_) => "that took too long".to_owned(),
         };
         self.doubts.insert(format!("not all versions before {last} were looked at: {cause}"));
+    }
+
+    /// Corrects what names have suggested in the `other` version of a `volume`, in which these files were `named`.
+    fn follow_bytes(
+        &mut self,
+        (named, volume): (&[Belonging], &Volume),
+        (root, other): (&Root, &Volume),
+    ) {
+        let meant = BTreeSet::from_iter(named.iter().flat_map(Belonging::sheets).map(|it| it.0));
+        let (across, stated) = (other.across(volume), &named[0]);
+        let is_lost =
+            across.has_moved && meant.iter().any(|it| !across.places.contains(&Some(*it)));
+        let others = (0..volume.sheets.len()).filter(|it| !meant.contains(it));
+        let innocent =
+            HashSet::<_>::from_iter(others.flat_map(|it| volume.own_files(it)).map(|it| it.2));
+        let (mut dropped, mut added) = (HashSet::new(), Vec::new());
+        for (at, sheet) in other.sheets.iter().enumerate() {
+            let relation = match across.places[at] {
+                Some(place) if meant.contains(&place) => Some(Relation::Earlier),
+                None if !across.has_moved => continue,
+                None if is_lost && !across.is_kept[at] => Some(Relation::Possible),
+                Some(_) | None => None,
+            };
+            dropped.extend(other.own_files(at).map(|it| stated.path(it.1)));
+            let forms =
+                sheet.forms().filter_map(|(_, path)| Some((relation?, path, other.link(path)?)));
+            added.extend(forms.filter(|it| !innocent.contains(it.2)).map(
+                |(relation, path, link)| Candidate {
+                    relation,
+                    at: Reference::new(root.clone(), &stated.path(path)),
+                    link: Link::File(link.clone()),
+                },
+            ));
+        }
+        self.found.retain(|it| !dropped.contains(&it.at.path));
+        self.found.extend(added);
+        self.doubts.extend(is_lost.then(|| {
+            format!("the sheets of {:?} have other names in {root}, and none there has this one's bytes", stated.folder)
+        }));
     }
 
     fn add(&mut self, other: Self, at_least: Option<Relation>) {

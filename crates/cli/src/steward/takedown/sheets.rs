@@ -5,11 +5,11 @@
 
 use std::collections::BTreeSet;
 
-use sectionstore_client::{Link, Reader, Reference, Root};
+use sectionstore_client::{Client, Link, Reader, Reference, Root};
 use serde_json::Value;
 
 use super::withdrawals::{Withdrawal, Withdrawals};
-use crate::other_forms::{NamedFile, OnlyFile, OtherForms};
+use crate::other_forms::{NamedFile, Newest, OnlyFile, OtherForms};
 
 #[cfg(test)]
 mod tests;
@@ -24,7 +24,19 @@ pub struct Sheets {
 impl Sheets {
     /// Adds the forms of the `new` withdrawals' files, up to `room` bytes, and adds their indices to `new`.
     pub async fn bring(
-        (reader, flag): (&Reader, OnlyFile),
+        (client, flag): (&Client, OnlyFile),
+        withdrawals: &mut Withdrawals,
+        new: &mut Vec<usize>,
+        room: u64,
+    ) -> Self {
+        let earlier = new.iter().map(|at| &withdrawals.all[*at]).filter(|it| !it.is_of_newest);
+        let newest = Newest::of(client, earlier.filter_map(Withdrawal::named)).await;
+        Self::bring_from((&client.reader(), &newest), flag, withdrawals, new, room).await
+    }
+
+    async fn bring_from(
+        (reader, newest): (&Reader, &Newest),
+        flag: OnlyFile,
         withdrawals: &mut Withdrawals,
         new: &mut Vec<usize>,
         room: u64,
@@ -36,7 +48,7 @@ impl Sheets {
             Some((*at, NamedFile { at: Reference::new(root, &path), top }))
         };
         let (named, files): (Vec<_>, Vec<_>) = new.iter().filter_map(file).unzip();
-        let (found, mut taken) = (flag.find(reader, &files, room).await, Vec::new());
+        let (found, mut taken) = (flag.find((reader, newest), &files, room).await, Vec::new());
         for ((named, file), forms) in named.into_iter().zip(&files).zip(&found) {
             let Withdrawal { number, is_of_newest, is_of_one_version, .. } = withdrawals.all[named];
             for (at, link) in forms.taken() {

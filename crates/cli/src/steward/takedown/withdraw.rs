@@ -115,8 +115,7 @@ impl Withdraw {
         let new = self.asked_for(client, &withdrawals).await?;
         let mut new = Vec::from_iter(new.into_iter().map(|new| withdrawals.add(new)));
         let (named, room) = (new.len(), room_for_forms(client, &withdrawals, &new));
-        let sheets =
-            Sheets::bring((&client.reader(), self.forms), &mut withdrawals, &mut new, room).await;
+        let sheets = Sheets::bring((client, self.forms), &mut withdrawals, &mut new, room).await;
         of_others.extend(staying.into_iter().chain(sheets.warnings()));
         withdrawals.ask_for(&new);
         let mut sparing = withdrawals.sparing(self.seeking(&steward, &withdrawals));

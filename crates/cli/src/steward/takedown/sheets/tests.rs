@@ -111,8 +111,14 @@ async fn withdrawals_and_undos_of_sheets_refuse_exactly_the_files_that_a_model_d
                 let asked = Withdrawal { what: format!("{top}/{path}"), place, ..<_>::default() };
                 let (mut new, flag) =
                     (vec![withdrawals.add(asked)], OnlyFile { only_file: rng.u8(..6) == 0 });
-                let sheets =
-                    Sheets::bring((&reader, flag), &mut withdrawals, &mut new, u64::MAX).await;
+                let sheets = Sheets::bring_from(
+                    (&reader, &Newest::default()),
+                    flag,
+                    &mut withdrawals,
+                    &mut new,
+                    u64::MAX,
+                )
+                .await;
                 let expected = if flag.only_file { BTreeSet::new() } else { model.forms(&path) };
                 let taken =
                     BTreeSet::from_iter(new[1..].iter().map(|at| path_of(&withdrawals.all[*at])));
