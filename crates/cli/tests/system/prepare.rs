@@ -54,6 +54,12 @@ fn a_prepared_bag_stays_valid() -> Result<()> {
     export("bag")
 }
 
+#[test]
+fn pictures_and_texts_agree_with_their_sources_or_those_are_named() -> Result<()> {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/system/prepare_kinds.py");
+    Shell::new().script(&format!("python3 {script:?}")).map(drop)
+}
+
 /// The width, height and mean level of a file in `v/sheets.files`.
 fn look(shell: &Shell, path: &str) -> Result<(u32, u32, f64)> {
     fs::copy(shell.path(&format!("v/sheets.files/{path}")), shell.path("look.jpg"))?;

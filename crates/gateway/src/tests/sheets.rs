@@ -324,3 +324,87 @@ async fn nothing_is_read_ahead_after_a_thumbnail() {
     assert_eq!(reads("?thumbnail").await, 4);
     assert!(reads("").await > 4);
 }
+
+/// A volume whose sheets have these words for their labels and in their scans.
+fn numbered(words: &str) -> Vec<(String, Vec<u8>)> {
+    let (mut table, mut files) = ("label,image,thumbnail,master,text\n".to_owned(), Vec::new());
+    for (number, word) in (1..).zip(words.split(' ')) {
+        table += &format!("{word},{number}.png,,,ocr/page_{number}.txt\n");
+        files.push((format!("v/{number}.png"), word.to_lowercase().into()));
+        files.push((
+            format!("v/ocr/page_{number}.txt"),
+            format!("By {}", word.to_lowercase()).into(),
+        ));
+    }
+    files.into_iter().chain([("v/sheets.csv".into(), table.into())]).collect()
+}
+
+#[tokio::test]
+async fn a_citation_follows_its_sheet_through_a_renumbering_and_tells_of_a_new_label() {
+    for (later, said, url) in [
+        ("new a b c", "the same scan in it, under another name", "/c/rolls/v/3.png?view"),
+        ("a c", "may have changed or gone", "/c/rolls/"),
+        ("a B c", "another label", "/c/rolls/v/2.png?view"),
+    ] {
+        let (site, cited) = archive(&numbered("a b c")).await;
+        site.rolls(&site.folder(&numbered(later)).await);
+        let link = format!("href=\"{url}\">Open the newest");
+        assert_in_order(&page(&site, &format!("{cited}v/2.png?view")).await, &[said, &link]);
+    }
+}
+
+#[tokio::test]
+async fn a_volumes_page_lists_the_folders_that_are_not_its_own() {
+    let (site, top) = archive(&with(numbered("a b"), "v/Burials/1.png", "scan")).await;
+    let page = page(&site, &format!("{top}v/")).await;
+    assert!(
+        page.contains("v/Burials/\"") && page.contains("2 sheets") && !page.contains("ocr/\""),
+        "{page}"
+    );
+}
+
+#[tokio::test]
+async fn a_search_for_a_name_finds_no_numbered_page_and_a_bad_one_keeps_its_box() {
+    let (site, top) = archive(&numbered("smith page")).await;
+    assert_eq!(site.paths(&top, "Page").await, ["v/ocr/page_2.txt"]);
+    for words in ["page_1", "page 1"] {
+        assert_eq!(site.paths(&top, words).await, ["v/ocr/page_1.txt"]);
+    }
+    assert!(page(&site, &format!("{top}?search=smith&page=2")).await.contains("No more records"));
+    let refusal = site.get(&format!("{top}?search=sm*"), &[]).await;
+    assert_eq!(refusal.status(), 400);
+    assert_in_order(&text(refusal).await, &["value=\"sm*\"", "at least 3 letters"]);
+}
+
+#[tokio::test]
+async fn a_transcript_has_the_chosen_words_in_their_reading_order_and_a_recording_plays_beside_its_scan()
+ {
+    let region = |id: &str| {
+        format!("<TextRegion id='{id}'><TextEquiv><Unicode>{id}</Unicode></TextEquiv></TextRegion>")
+    };
+    let order = "<ReadingOrder><OrderedGroup><RegionRefIndexed index='1' regionRef='lastly'/>\
+                 <RegionRefIndexed index='0' regionRef='firstly'/></OrderedGroup></ReadingOrder>";
+    let alto = "<alto><String CONTENT='harbour'><ALTERNATIVE>arbour</ALTERNATIVE></String><String CONTENT='master'/>\
+                <String CONTENT='church-' SUBS_TYPE='HypPart1' SUBS_CONTENT='churchwarden'/>\
+                <String CONTENT='warden' SUBS_TYPE='HypPart2' SUBS_CONTENT='churchwarden'/></alto>";
+    let regions = ["margin", "lastly", "firstly"].map(region).concat();
+    let files = [
+        (
+            "sheets.csv",
+            "label,image,thumbnail,master,text,other\n1,1.png,,,1.xml,1.mp3\n2,2.png,,,2.xml,",
+        ),
+        ("1.xml", &format!("<PcGts><Page>{order}{regions}</Page></PcGts>")),
+        ("2.xml", alto),
+        ("1.png", "one"),
+        ("2.png", "two"),
+        ("1.mp3", "song"),
+    ];
+    let (site, top) = archive(&files.map(|it| (it.0.into(), it.1.into())).into()).await;
+    assert_in_order(
+        &page(&site, &format!("{top}1.png?view")).await,
+        &["<img", "<audio", "firstly\nlastly\nmargin"],
+    );
+    for words in ["\"harbour master\"", "warden", "churchwarden"] {
+        assert_eq!(site.paths(&top, words).await, ["2.xml"], "{words}");
+    }
+}

@@ -118,29 +118,35 @@ impl Tools {
         count.ok_or_else(|| io::Error::other("pdfinfo finds no pages"))
     }
 
-    /// The width and height that a page is shown with, in points.
-    fn page_size(&self, path: &Path, page: usize) -> io::Result<[f64; 2]> {
-        let range = format!("-f {page} -l {page}");
-        let said = self.run(program("pdfinfo").args(range.split(' ')).arg(path))?;
+    /// The left, top, width and height of a page's crop box within its upright media box, in points.
+    fn shown_area(&self, path: &Path, page: usize) -> io::Result<[f64; 4]> {
+        let flags = format!("-box -f {page} -l {page}");
+        let said = self.run(program("pdfinfo").args(flags.split(' ')).arg(path))?;
         let said = String::from_utf8_lossy(&said);
-        let numbers = |key: &str| {
+        let [media, crop, turn] = [" MediaBox:", " CropBox:", " rot:"].map(|key| {
             let rest = said.lines().rev().find_map(|it| it.strip_prefix("Page ")?.split_once(key));
             Vec::<f64>::from_iter(rest.unwrap_or_default().1.split(' ').flat_map(str::parse))
+        });
+        let (&[x0, y0, x1, y1], &[left, bottom, right, top]) = (&media[..], &crop[..]) else {
+            return Err(io::Error::other("pdfinfo does not say how large it is"));
         };
-        match (&numbers(" size:")[..], &numbers(" rot:")[..]) {
-            (&[width, height, ..], [90.0 | 270.0]) => Ok([height, width]),
-            (&[width, height, ..], _) => Ok([width, height]),
-            _ => Err(io::Error::other("pdfinfo does not say how large it is")),
-        }
+        let (width, height) = (right - left, top - bottom);
+        Ok(match turn[..] {
+            [90.0] => [bottom - y0, left - x0, height, width],
+            [180.0] => [x1 - right, bottom - y0, width, height],
+            [270.0] => [y1 - top, x1 - right, height, width],
+            _ => [left - x0, y1 - top, width, height],
+        })
     }
 
     /// The picture or text of a page of the PDF at the absolute `path`. From its input poppler would read it all.
     pub fn of_pdf(&self, product: Product, path: &Path, page: usize) -> io::Result<Vec<u8>> {
         let (name, flags, end) = match product {
             Product::Text => {
-                // Without the size, it also gives the words that lie beside the crop box.
-                let [width, height] = self.page_size(path, page)?.map(f64::ceil);
-                let area = format!("-cropbox -x 0 -y 0 -W {width} -H {height}");
+                // Its own `-cropbox` leaves in the words that lie beside that box.
+                let [x, y, width, height] =
+                    self.shown_area(path, page)?.map(|it| it.round() as i32);
+                let area = format!("-x {x} -y {y} -W {width} -H {height}");
                 ("pdftotext", format!("-enc UTF-8 -nopgbrk {area}"), Some("-"))
             }
             _ => (

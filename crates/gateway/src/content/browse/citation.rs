@@ -59,7 +59,20 @@ impl PageRequest<'_> {
             } } };
         };
         let what = if matches!(self.admitted.link, Link::File(_)) { "record" } else { "folder" };
-        let (outcome, is_there) = match optional(async { Ok(self.link_in(&later).await) }).await {
+        let found = optional(async { Ok(self.link_in(&later).await) }).await;
+        let is_the_same = matches!(&found, Some(Ok((link, _))) if *link == self.admitted.link);
+        let moved = match what == "record" && !is_the_same {
+            true => {
+                let (old, new) = (
+                    self.top(&self.place.root, self.version),
+                    self.top(later.link(), Some(&later)),
+                );
+                optional(Box::pin(forms::follow(&old, &new, &self.place.path))).await.flatten()
+            }
+            false => None,
+        };
+        let (outcome, is_there) = match found {
+            _ if let Some((said, _)) = moved => (said.to_owned(), false),
             Some(Ok((link, _))) if link != self.admitted.link => {
                 (format!("This {what} has changed since."), true)
             }
@@ -73,6 +86,8 @@ impl PageRequest<'_> {
         let newest = Root::Name(version.name().clone(), None);
         let url = if is_there {
             self.page_url(newest)
+        } else if let Some((_, Some(path))) = moved {
+            proxy::url(&Reference::new(newest, &path).url()) + "?view"
         } else {
             proxy::url(&Reference::new(newest, "").url()) + "/"
         };

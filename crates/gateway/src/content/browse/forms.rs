@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use futures_util::future::join_all;
 use sectionstore_client::forms::Kinship;
+use sectionstore_client::sheets::Belonging;
 use sectionstore_client::{Link, Reader};
 
 use super::optional;
@@ -50,6 +51,38 @@ pub(super) async fn scans_of(top: &Inside, paths: &[String]) -> HashMap<String, 
     join_all(looks).await.into_iter().flatten().flatten().collect()
 }
 
+/// What a citation of the file at `path` says if its sheet has another name in the `new` version, and the path of
+/// that sheet there, if bytes show it.
+pub(super) async fn follow(
+    old: &Inside,
+    new: &Inside,
+    path: &str,
+) -> Result<Option<(&'static str, Option<String>)>, Problem> {
+    let (Some(before), Some(after)) = tokio::try_join!(old.belonging(path), new.belonging(path))?
+    else {
+        return Ok(None);
+    };
+    let (Ok(was), Ok(is)) = (&before.volume, &after.volume) else { return Ok(None) };
+    let ([at], true) = (was.sheets_of(&before.within), before.folder == after.folder) else {
+        return Ok(None);
+    };
+    let across = was.across(is);
+    Ok(match across.places[*at] {
+        Some(place) if !is.sheets_of(&after.within).contains(&place) => {
+            let said = match across.is_kept[*at] {
+                true => "This sheet has the same scan in it, under another name.",
+                false => "This sheet has changed since, and has another name.",
+            };
+            Some((said, is.own_files(place).next().map(|it| after.path(it.1))))
+        }
+        None if across.has_moved => Some((
+            "Sheets have been renumbered since, and this one may have changed or gone.",
+            None,
+        )),
+        Some(_) | None => None,
+    })
+}
+
 /// What a citation of the file at `path` says, if the file itself is the same in the `old` and the `new` version.
 pub(super) async fn compare(old: &Inside, new: &Inside, path: &str) -> Result<String, Problem> {
     let ((before, is_whole), (after, is_whole_too)) =
@@ -80,10 +113,17 @@ pub(super) async fn compare(old: &Inside, new: &Inside, path: &str) -> Result<St
             ),
         });
     }
+    let (was, is) = tokio::try_join!(label_of(old, path), label_of(new, path))?;
     Ok(match is_whole && is_whole_too {
+        _ if was.zip(is).is_some_and(|(was, is)| was != is) => "This record has the same files in it, and another label.".into(),
         true => "This record is the same in it.".into(),
         false => "This file is the same in it, but not all that may be another form of it could be compared.".into(),
     })
+}
+
+async fn label_of(top: &Inside, path: &str) -> Result<Option<Vec<String>>, Problem> {
+    let labels = |it: Belonging| Vec::from_iter(it.sheets().map(|it| it.1.label.clone()));
+    Ok(top.belonging(path).await?.map(labels).filter(|it| it.len() == 1))
 }
 
 /// By their paths. One that a table states has no kinship, as nothing is guessed.
