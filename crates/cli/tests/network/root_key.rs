@@ -258,6 +258,22 @@ fn members_enter_the_ledger_only_with_a_replacement_that_is_signed() -> Result<(
     Ok(())
 }
 
+/// The network has no trace of it, just as it has none of who has invited a member.
+#[test]
+#[should_panic(expected = "the unused invite is lost")]
+fn a_rebuilt_folder_keeps_an_unused_invite() {
+    let is_kept = || -> Result<bool> {
+        let staff = Staff::new()?;
+        staff.office.run("steward invite --label unused")?;
+        let id = staff.office.json("steward ledger unused")?["entries"][0]["id"].to_string();
+        let key = staff.safe.path("root-key");
+        let rebuild = "steward replace-key steward --overrule --yes --dir new --root-key";
+        staff.office.run(&format!("{rebuild} {}", key.display()))?;
+        Ok(staff.office.script("cat new/ledger")?.contains(&id))
+    };
+    assert!(is_kept().unwrap(), "the unused invite is lost");
+}
+
 #[test]
 fn a_change_of_key_that_is_killed_once_it_is_stored_holds_up_no_invite() -> Result<()> {
     let shell = founded()?;

@@ -51,6 +51,8 @@ pub struct Seeking {
     pub adopters: Vec<PublicKey>,
     /// The grants whose registers spare nothing up to these versions, as all that they had written is taken down.
     pub disowned: Vec<(PublicKey, u64)>,
+    /// The chunks that purged records have left. Nothing may name them now, but they count as no pieces of small files.
+    pub left_by_purges: BTreeSet<Address>,
     /// Whether every small file is read, as its bytes may also be the manifest of an unlisted record.
     pub is_thorough: bool,
     /// How long the members' lists may take, and then the search among them.
@@ -189,12 +191,15 @@ impl Nameless {
         }
         found.leave_out_parts(lines, &seeking, sparing.earlier_versions).await;
         if seeking.is_thorough {
-            found.pieces = found.count_pieces(&seeking.adopters)?;
+            found.pieces = found.count_pieces(&seeking)?;
         }
         Ok(found)
     }
 
-    fn count_pieces(&self, adopters: &[PublicKey]) -> Result<usize, Error> {
+    fn count_pieces(
+        &self,
+        Seeking { adopters, left_by_purges, .. }: &Seeking,
+    ) -> Result<usize, Error> {
         let registers = BTreeSet::from_iter(adopters.iter().map(Name::register));
         let adopted = registers.iter().filter_map(|register| self.listed.get(register)).flatten();
         let chunk_bytes = self.reader.shape().chunk_bytes as u64;
@@ -206,7 +211,8 @@ impl Nameless {
         );
         self.stock.chunks()?.try_fold(adopted.filter(is_piece).count(), |count, chunk| {
             let chunk = chunk?.address;
-            Ok(count + usize::from(self.is_loose(&chunk) && !tops.contains(&chunk)))
+            let is_known = tops.contains(&chunk) || left_by_purges.contains(&chunk);
+            Ok(count + usize::from(self.is_loose(&chunk) && !is_known))
         })
     }
 

@@ -97,6 +97,15 @@ async fn a_note_that_is_longer_than_any_manifest_is_no_record_either() {
     assert_eq!(store.unlisted().await.unwrap().loose, [file]);
 }
 
+/// Nothing ties its chunks together.
+#[tokio::test]
+#[should_panic(expected = "the note passes for files")]
+async fn a_note_of_several_chunks_is_no_record_either() {
+    let (store, note) = (Store::new(), crate::times_note::wrap(1, &[7, 8, 9].repeat(KIB / 2)));
+    store.memory.publisher().put_stream(&note[..]).await.unwrap();
+    assert_eq!(store.unlisted().await.unwrap().loose, [], "the note passes for files");
+}
+
 fn seeking(adopters: &[PublicKey]) -> Sparing {
     let seeking = Seeking { adopters: adopters.into(), is_thorough: true, ..Seeking::default() };
     Sparing { nameless: Some(seeking), ..Sparing::default() }

@@ -46,8 +46,13 @@ impl Search {
         chosen: &[&Withdrawal],
         places: Vec<Place>,
     ) -> Sparing {
-        let seeking =
-            Seeking { adopters: adopt::adopters(steward), is_thorough: true, ..Seeking::default() };
+        let left = withdrawals.copies.entries().iter().flat_map(|it| &it.withdrawal.relies_on);
+        let seeking = Seeking {
+            adopters: adopt::adopters(steward),
+            left_by_purges: left.copied().collect(),
+            is_thorough: true,
+            ..Seeking::default()
+        };
         let mut sparing = Sparing {
             kept: withdrawals.spare.clone(),
             lost: withdrawals.lost(),

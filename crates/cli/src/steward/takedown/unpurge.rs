@@ -26,7 +26,7 @@ use super::copy::{CopyFolder, lacking};
 use super::purge::{Purge, ensure_newest, purged_so_far};
 use super::records;
 use super::undelivered::Unvoided;
-use super::withdrawals::Withdrawals;
+use super::withdrawals::{Withdrawal, Withdrawals};
 use crate::console::{self, Console, count, note, program, quoted};
 use crate::steward::adopt;
 use crate::steward::announce::spread::await_sections;
@@ -53,9 +53,14 @@ pub async fn run(
     let root = args.root.open(dir, &steward.network)?;
     let unvoided = Unvoided::of(client, dir).await?;
     let these = withdrawals.all.iter().filter(|it| args.numbers.contains(&it.number));
+    // The undo of an earlier purge voids it too.
+    let has_undo = |it: &Withdrawal| {
+        it.is_returning
+            || !it.purged.is_empty() && withdrawals.copies.of(it.number).next().is_some()
+    };
     if let Some(Unvoided { chunks, purges, .. }) = &unvoided
         && these.clone().any(|it| !it.withdrawn.is_disjoint(chunks))
-        && these.clone().all(|it| it.purged.is_empty() && !it.is_returning)
+        && !these.clone().any(has_undo)
     {
         return void(args, client, (steward, root), *purges, console).await;
     }
@@ -89,8 +94,9 @@ pub async fn run(
             returning.push(at);
         }
         let (what, chunks) = (&purge.withdrawal.what, chunks.len());
+        let state = if chunks > 0 { ", still withdrawn" } else { "" };
         text.push(format!(
-            "Withdrawal {number} ({what}) gets {} back, still withdrawn.",
+            "Withdrawal {number} ({what}) gets {} back{state}.",
             count(chunks, "chunk")
         ));
         shown.push(json!({ "number": number, "what": what, "chunks": chunks }));

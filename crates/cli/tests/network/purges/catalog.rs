@@ -199,3 +199,13 @@ fn nothing_is_deleted_for_good_unasked_while_an_unlisted_small_file_may_need_it(
     }
     archive.has(&kept, "kept")
 }
+
+#[test]
+fn a_file_that_two_purged_boxes_have_left_passes_for_no_unlisted_one() -> Result<()> {
+    let (archive, two) = with_two_boxes()?;
+    let second = format!("withdraw {two}");
+    for line in ["withdraw letters@2/one", "purge 1", &second, "purge 2", "withdraw --undo 2"] {
+        archive.steward(line)?;
+    }
+    archive.steward("purge --forget 1 2").map(drop)
+}

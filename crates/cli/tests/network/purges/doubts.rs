@@ -9,6 +9,29 @@ use serde_json::{Value, json};
 
 use super::Archive;
 
+impl Archive {
+    /// Leaves the folder as a purge of this `file` does that has stored its notice, and has then failed.
+    fn store_a_purge_of(&self, file: &str) -> Result<()> {
+        let shell = &self.shell;
+        let id = sectionstore_protocol::Network::new(
+            self.network.dev()?.ticket.parse::<Ticket>()?.genesis,
+        )?;
+        let root: SecretKey = codec::from_word("rootkey", &shell.script("cat steward/root-key")?)?;
+        let mut notices: Notices =
+            codec::from_word("notice", &shell.script("cat steward/notice")?)?;
+        let (list, pieces) = List::new(
+            notices
+                .items(&notices.root().purged)
+                .copied()
+                .chain([self.address(file)?.parse::<Address>()?.0]),
+        );
+        notices.amend_root(&id, &root, |notice| notice.purged = list)?;
+        notices.add_pieces(&pieces);
+        shell.write("steward/notice", codec::to_word("notice", &notices));
+        Ok(())
+    }
+}
+
 #[test]
 fn a_link_stays_spared_whichever_command_took_it_until_it_is_withdrawn_itself() -> Result<()> {
     let archive = Archive::new(&["stolen"])?;
@@ -126,6 +149,21 @@ fn no_other_command_delivers_a_purge() -> Result<()> {
     archive.has(&link, "deed")
 }
 
+#[test]
+fn a_dropped_purge_is_voided_although_an_earlier_one_has_left_no_copy() -> Result<()> {
+    let archive = Archive::new(&[])?;
+    ["box/deed", "box/junk"].iter().try_for_each(|it| archive.scan(it, 3000))?;
+    let (deed, link) = (archive.shell.run("put box/deed")?, archive.shell.run("put box")?);
+    archive.steward(&format!("withdraw {link} {deed}"))?;
+    archive.steward("purge 1 --no-copy")?;
+    archive.store_a_purge_of("box/deed")?;
+    assert!(archive.says("purge --undo 1", 0)?.contains("This voids a purge"));
+    for number in [1, 2] {
+        archive.steward(&format!("withdraw --undo {number}"))?;
+    }
+    archive.has(&deed, "box/deed")
+}
+
 /// The purge has saved its copy and stored its notice. A node that is off now may have heard of that.
 #[test]
 fn the_copy_of_a_dropped_purge_stays_until_an_offline_root_has_voided_that() -> Result<()> {
@@ -135,15 +173,7 @@ fn the_copy_of_a_dropped_purge_stays_until_an_offline_root_has_voided_that() -> 
     let link = shell.run("put deed")?;
     archive.steward(&format!("withdraw {link}"))?;
     archive.steward("purge 1 --gather file")?;
-    let id = sectionstore_protocol::Network::new(
-        archive.network.dev()?.ticket.parse::<Ticket>()?.genesis,
-    )?;
-    let root: SecretKey = codec::from_word("rootkey", &shell.script("cat steward/root-key")?)?;
-    let mut notices: Notices = codec::from_word("notice", &shell.script("cat steward/notice")?)?;
-    let (list, pieces) = List::new([archive.address("deed")?.parse::<Address>()?.0]);
-    notices.amend_root(&id, &root, |notice| notice.purged = list)?;
-    notices.add_pieces(&pieces);
-    shell.write("steward/notice", codec::to_word("notice", &notices));
+    archive.store_a_purge_of("deed")?;
 
     assert!(archive.says("purge --forget 1", 1)?.contains("may have reached a node that is off"));
     for line in ["purge --undo 1 --gather file", "sign file", "purge --undo 1 --deliver file"] {

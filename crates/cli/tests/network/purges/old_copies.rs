@@ -2,6 +2,7 @@
 //! another has been told to.
 
 use anyhow::Result;
+use sectionstore_protocol::notice::StewardKey;
 use sectionstore_protocol::{Address, Notices, Ticket, codec};
 
 use super::Archive;
@@ -316,4 +317,28 @@ fn the_only_folder_purges_after_it_has_delivered_its_own_offline_revocation() {
         sectionstore steward withdraw $(echo junk | sectionstore put -) --yes";
     archive.shell.script(script).unwrap();
     archive.steward("purge 1").unwrap();
+}
+
+/// A thief's notice looks like that of a newer copy of the folder, whose note alone knows what is purged.
+#[test]
+#[should_panic(expected = "the thief's note is taken over")]
+fn overruling_takes_no_thiefs_note_for_s3s_times() {
+    let note = || -> Result<Vec<u8>> {
+        let archive = Archive::new(&["one"])?;
+        let read = |file| archive.shell.script(&format!("cat steward/{file}"));
+        let id = sectionstore_protocol::Network::new(read("ticket")?.parse::<Ticket>()?.genesis)?;
+        let key: StewardKey = codec::from_word("stewardkey", &read("key")?)?;
+        let mut notices: Notices = codec::from_word("notice", &read("notice")?)?;
+        notices.amend_steward(&id, &key.secret, |it| {
+            (it.revision, it.hidden_changes) = (9, vec![7])
+        })?;
+        archive.shell.write("notice", codec::to_word("notice", &notices));
+        archive.shell.run("steward announce notice")?;
+        archive.steward("revoke one.grant --overrule")?;
+        Ok(codec::from_word::<Notices>("notice", &read("notice")?)?
+            .steward()
+            .hidden_changes
+            .clone())
+    };
+    assert_ne!(note().unwrap(), [7], "the thief's note is taken over");
 }

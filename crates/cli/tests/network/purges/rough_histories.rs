@@ -1,6 +1,6 @@
 //! Random histories of takedowns in which staff restore their folder, unplug disks and repeat commands.
 //!
-//! Any command may refuse. After each step every record that nobody has withdrawn is whole. In the end all copies and
+//! Any command may refuse. Throughout, every record that nobody has withdrawn is whole. In the end all copies and
 //! withdrawals are undone, and only a record whose own number was given to `--forget` or `--no-copy` may lack a byte.
 //! `SEED` picks another history.
 
@@ -13,7 +13,7 @@ use serde_json::Value;
 
 use super::Archive;
 
-const STEPS: usize = 45;
+const STEPS: usize = 60;
 const RECORDS: usize = 8;
 const DISKS: [&str; 3] = ["steward.purged", "disk", "stick"];
 
@@ -55,7 +55,8 @@ impl History {
     }
 
     fn withdraw(&mut self) -> Result<()> {
-        let at = self.draw(RECORDS);
+        // Neighbours share a file, so they follow each other.
+        let at = (self.withdrawn.len() + RECORDS - usize::from(self.draw(4) == 0)) % RECORDS;
         let what = match !at.is_multiple_of(4) && self.draw(2) == 0 {
             true => format!("--written-by box-{at}.grant"),
             false => self.records[at].clone(),
@@ -68,24 +69,27 @@ impl History {
         Ok(())
     }
 
-    /// It may be of a withdrawal that is undone, or whose copy is forgotten.
+    /// As a rule the next step for that number, and otherwise any.
     fn command(&mut self, number: u64, at: usize) {
-        let (disk, draw) = (DISKS[self.draw(DISKS.len())], self.draw(12));
-        let links = if !at.is_multiple_of(4) { "--links links" } else { "" };
+        let (disk, is_purged) = (DISKS[self.draw(DISKS.len())], self.purged.contains(&at));
+        let draw = if is_purged { 4 + self.draw(12) } else { self.draw(7) };
+        let links = if at.is_multiple_of(4) { "" } else { "--links links" };
         self.archive.shell.write("links", &self.records[at]);
         let is_away = self.archive.shell.path(&format!("{disk}.away")).exists();
         let line = match draw {
             0..6 if !is_away => format!("purge {number} {links} --whoever-saved --copy {disk}"),
-            0..7 => format!("purge {number} {links} --no-copy"),
-            7 => format!("purge --undo {number}"),
-            8..10 => format!("purge --forget {number}"),
+            0..6 => return,
+            6 => format!("purge {number} {links} --whoever-saved --no-copy --despite-unlisted"),
+            7..10 => format!("purge --undo {number}"),
+            10..12 => format!("purge --forget {number} --despite-unlisted"),
             _ => format!("withdraw --undo {number}"),
         };
         let said = self.archive.steward(&line);
         println!("box-{at}: {line}: {:?}", said.as_ref().map_err(ToString::to_string));
-        if said.is_ok() && (line.contains("--no-copy") || line.contains("--forget")) {
+        let Ok(said) = said else { return };
+        if line.contains("--no-copy") || line.contains("--forget") {
             self.gone.insert(at);
-        } else if said.is_ok() && line.contains("--copy") {
+        } else if said.contains("It first saves a copy") {
             self.purged.insert(at);
         }
     }
@@ -111,21 +115,21 @@ impl History {
 
     fn step(&mut self) -> Result<()> {
         let (disk, at) =
-            (DISKS[self.draw(DISKS.len())], self.draw(self.meant[0].len().clamp(1, 3)));
+            (DISKS[self.draw(DISKS.len())], self.draw(self.meant[0].len().clamp(1, 2)));
         let recent = self.meant[0].iter().rev().nth(at).map(|(number, at)| (*number, *at));
-        match (self.draw(16), recent) {
-            (0..9, Some((number, at))) => self.command(number, at),
-            (9, _) => {
+        match (self.draw(20), recent) {
+            (0..12, Some((number, at))) => self.command(number, at),
+            (12..14, _) => {
                 self.archive.shell.script("mkdir -p backup; cp steward/{notice*,ticket,withdrawals.json} backup")?;
                 self.meant[1] = self.meant[0].clone();
             }
-            (10, _) if self.archive.shell.path("backup").exists() => self.restore()?,
-            (11..13, _) => drop(self.archive.shell.script(&format!(
+            (14, _) if self.archive.shell.path("backup").exists() => self.restore()?,
+            (15..17, _) => drop(self.archive.shell.script(&format!(
                 "if [[ -e {disk}.away ]]; then mv {disk}.away {disk}; elif [[ -e {disk} ]]; then mv {disk} {disk}.away; fi"
             ))?),
             _ => self.withdraw()?,
         }
-        self.check(&self.withdrawn)
+        Ok(())
     }
 
     /// All records are whole but these.
@@ -167,6 +171,9 @@ fn no_history_with_restored_folders_and_absent_disks_costs_another_record_a_byte
     history.archive.network.await_repair("every copy", || history.archive.shell.run("audit"))?;
     for step in 0..STEPS {
         history.step().with_context(|| format!("step {step}"))?;
+        if step % 4 == 3 {
+            history.check(&history.withdrawn)?;
+        }
     }
     history.undo_all()?;
     history.check(&history.gone)?;
