@@ -223,6 +223,7 @@ fn standing(cause: PublishError) -> &'static str {
         PublishError::Refused(_) | PublishError::Misdated { by_all: true } => "not published",
         PublishError::Undecided(_)
         | PublishError::TooSoon
+        | PublishError::Unread
         | PublishError::Misdated { by_all: false } => "not known to be published",
     }
 }

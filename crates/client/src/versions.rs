@@ -9,9 +9,11 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures_util::future::join_all;
+use sectionstore_protocol::client::PublishError;
 use sectionstore_protocol::names::{self, Head, STRIDE, StampedVersion};
 use sectionstore_protocol::wire::{Call, Request, Response, custody};
 use sectionstore_protocol::{Address, Grant, Name, PublicKey, Stamp, codec};
+use tokio::task::JoinSet;
 
 use crate::history::History;
 use crate::link::Size;
@@ -21,6 +23,8 @@ use crate::{
 
 /// For a record of a few hundred bytes, over a new connection.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+/// Elders end a turn four seconds after the last request for it.
+const ASK_EVERY: Duration = Duration::from_secs(1);
 /// For all the entries that a section keeps, which take some 15 MB.
 const RECALL_WITHIN: Duration = Duration::from_secs(300);
 
@@ -446,28 +450,36 @@ impl Client {
         let decided = match head.number == own.number() {
             true => Some(head.record),
             false => {
-                let newest = reader.version(head.record).await?;
-                reader.version_up_to(&newest, own.number()).await?.map(|it| it.address)
+                let look = async {
+                    let newest = reader.version(head.record).await?;
+                    reader.version_up_to(&newest, own.number()).await
+                };
+                // That error would read as if nothing had been published.
+                let unknown = |_| Error::NotPublished(PublishError::Unread);
+                look.await.map_err(unknown)?.map(|it| it.address)
             }
         };
-        if decided == Some(own.address) {
-            return Ok(own);
-        } else if !is_undone {
-            tokio::spawn(self.clone().tell_of_loss(stamped));
-        }
-        Err(Error::Overtaken { name: own.name().clone(), number: own.number() })
+        let overtaken = Error::Overtaken { name: own.name().clone(), number: own.number() };
+        (decided == Some(own.address)).then_some(own).ok_or(overtaken)
     }
 
-    /// Elders give a turn to one who keeps losing, but a race may be seen to be lost before they have been asked.
-    async fn tell_of_loss(self, lost: StampedVersion) -> Option<()> {
-        let address = lost.version.name.address(self.network());
-        let section = self.look(move |driver| driver.machine.map().section(&address).cloned());
-        let section = section.await.ok()??;
-        let call = Call { known: section.tip(), request: Request::Publish(lost.into()) };
-        let seats = section.authority.seats.iter();
-        // The answers are known, and without any the next try only has to race again.
-        join_all(seats.map(|seat| self.call(seat.key, call.clone(), FETCH_TIMEOUT))).await;
-        Some(())
+    /// Asks the elders to have the name's other publishers wait, as the version `lost` has been overtaken. They do so
+    /// until this client's next version has come or the result is dropped, for 30 s at most.
+    pub fn ask_for_turn(&self, lost: StampedVersion) -> impl Send + Sync + use<> {
+        let (client, address) = (self.clone(), lost.version.name.address(self.network()));
+        let (mut asking, request) = (JoinSet::new(), Request::BringBack(lost.into()));
+        asking.spawn(async move {
+            while let Ok(Some(section)) =
+                client.look(move |driver| driver.machine.map().section(&address).cloned()).await
+            {
+                let call = Call { known: section.tip(), request: request.clone() };
+                let seats = section.authority.seats.iter();
+                let calls = seats.map(|seat| client.call(seat.key, call.clone(), 2 * ASK_EVERY));
+                // The answers are known, and without any the next try only has to race.
+                _ = tokio::join!(join_all(calls), tokio::time::sleep(ASK_EVERY));
+            }
+        });
+        asking
     }
 
     /// The stamp that some holder has with the chunk.

@@ -140,6 +140,7 @@ impl Publishing {
         let (reader, mut publisher, mut shown) = (client.reader(), publisher.clone(), None);
         let keeping = sectionstore_client::Attributes::keeping(&reader);
         let (mut last_try, mut first_miss, mut rows) = (None, None, LeftOverRows::of(change));
+        let mut turn = None;
         loop {
             if last_try.is_some() {
                 ensure!(
@@ -191,10 +192,13 @@ impl Publishing {
                 last_try = Some(applied);
                 continue;
             }
-            match client.decide(saved).await {
-                Err(Error::Overtaken { number, .. }) => note(format_args!(
-                    "Another publisher was first with {name}@{number}. Going on from there."
-                )),
+            match client.decide(saved.clone()).await {
+                Err(Error::Overtaken { number, .. }) => {
+                    turn.replace(client.ask_for_turn(saved));
+                    note(format_args!(
+                        "Another publisher was first with {name}@{number}. Going on from there."
+                    ));
+                }
                 // A re-founding has closed its number, or has had a version brought back before it.
                 Err(Error::NotPublished(PublishError::Refused(Invalid::NotNext))) => {
                     note(format_args!("{name} has changed meanwhile. Going on from there."));

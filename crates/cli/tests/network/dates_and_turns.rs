@@ -51,7 +51,7 @@ fn a_slow_publisher_gets_a_turn_beside_one_that_never_pauses() -> Result<()> {
     let network = start("--nodes 5 --elders 4");
     let dev = network.dev()?;
     let (ticket, grant): (_, Grant) = (dev.ticket.parse()?, dev.grant.parse()?);
-    // Says whether it has won, if it takes so long over its version.
+    // Takes so long over a version, and gives that if it has lost.
     let race = async |client: &Client, path: &str, delay| {
         let (newest, publisher) =
             (client.newest(&"sample".parse()?).await?, client.record_publisher(grant.clone())?);
@@ -59,9 +59,9 @@ fn a_slow_publisher_gets_a_turn_beside_one_that_never_pauses() -> Result<()> {
         edit.set(path, Some(sectionstore_client::Link::Folder(edit.empty_folder()))).await?;
         let saved = client.save_version((&grant, &publisher), newest.as_ref(), &edit).await?;
         sleep(delay).await;
-        match client.decide(saved).await {
-            Err(Error::Overtaken { .. }) => anyhow::Ok(false),
-            decided => Ok(decided.map(|_| true)?),
+        match client.decide(saved.clone()).await {
+            Err(Error::Overtaken { .. }) => anyhow::Ok(Some(saved)),
+            decided => Ok(decided.map(|_| None)?),
         }
     };
     tokio::runtime::Runtime::new()?.block_on(async {
@@ -73,10 +73,12 @@ fn a_slow_publisher_gets_a_turn_beside_one_that_never_pauses() -> Result<()> {
             }
         };
         let slow = async {
+            let mut turn = None;
             for _ in 0..20 {
-                if race(&far, "slow", Duration::from_secs(2)).await? {
+                let Some(lost) = race(&far, "slow", Duration::from_secs(2)).await? else {
                     return Ok(());
-                }
+                };
+                turn.replace(far.ask_for_turn(lost));
             }
             bail!("it has lost every race")
         };

@@ -96,6 +96,8 @@ struct Committer {
     /// What its tries since its last version have saved, and what was taken down then.
     saved: Option<(Takedowns, SavedPages)>,
     turns: Turns,
+    /// Asks the elders for a turn, until the next try has ended.
+    asking: Option<Box<dyn Send + Sync>>,
     searches: Searches,
     /// For jobs that have to queue again.
     queue: mpsc::WeakSender<Job>,
@@ -137,6 +139,7 @@ impl Writer {
             own_pages,
             saved: None,
             turns: Turns::default(),
+            asking: None,
             searches: Searches::default(),
             queue: queue.downgrade(),
             last: None,
@@ -202,6 +205,7 @@ impl Committer {
             let lingers_until = || (Instant::now() + LINGER.0).min(answered + LINGER.1);
             jobs.retain(Job::is_wanted);
             self.saved.take_if(|_| jobs.is_empty());
+            self.asking.take_if(|_| jobs.is_empty());
             // A crowd that waits for one key counts as one change, and keeps no other key out.
             let most = MOST_WAITING.min(jobs.len() - keys(&jobs) + MOST_CHANGES);
             if jobs.is_empty() && queue.recv_many(&mut jobs, most).await == 0 {
@@ -301,7 +305,7 @@ impl Committer {
         jobs: &mut [Job],
         guess: Option<CollectionVersion>,
     ) -> Answer<Attempt> {
-        let Shared { deny, names, .. } = &self.shared;
+        let (Shared { deny, names, .. }, _asking) = (&self.shared, self.asking.take());
         let base = if guess.is_some() { guess } else { names.newest(&self.name).await? };
         let (base, takedowns) = (base.as_ref(), deny.current_takedowns().await?);
         let reader = unless_withdrawn(&self.reader, takedowns.clone());
@@ -330,11 +334,15 @@ impl Committer {
         if !have_their_objects(jobs).await || deny.current_takedowns().await? != takedowns {
             return Ok(Attempt::Undecided);
         }
-        let version = self.decide(saved, jobs).await?;
+        let version = self.decide(&saved, jobs).await?;
         debug!(number, writes, page_count, won = version.is_some(), took = ?began.elapsed(), "a try at a version");
         self.turns.end_try(began, crowd, version.as_ref().map(CollectionVersion::number));
         self.may_guess = is_alone || version.is_none();
-        let Some(version) = version else { return Ok(Attempt::Undecided) };
+        let Some(version) = version else {
+            self.asking =
+                self.turns.is_kept_out().then(|| Box::new(self.client.ask_for_turn(saved)) as _);
+            return Ok(Attempt::Undecided);
+        };
         (self.last, self.saved) = (Some(version.address()), None);
         names.note_decided(version).await;
         Ok(Attempt::Decided(answers))
@@ -372,7 +380,7 @@ impl Committer {
     /// None if it has lost its race, or nobody waits for it any more.
     async fn decide(
         &self,
-        saved: StampedVersion,
+        saved: &StampedVersion,
         jobs: &[Job],
     ) -> Answer<Option<CollectionVersion>> {
         while jobs.iter().any(Job::is_wanted) {

@@ -4,7 +4,8 @@ use std::sync::mpsc;
 
 use futures_util::{StreamExt, TryStreamExt};
 use sectionstore_client::{
-    Attributes, CollectionVersion, Difference, DroppedRows, Error, Link, Reader, Unread,
+    Attributes, CollectionVersion, Difference, DroppedRows, Error, FolderEntry, Link, Reader,
+    Unread,
 };
 
 use super::deletions::Search;
@@ -17,7 +18,7 @@ pub(super) const MOST_DIFFERENCES: u64 = 16 * MOST_MARKS as u64;
 /// which matters only to a clock that is behind, and dates the path no later than a right clock would.
 pub(super) const MOST_DELETIONS: usize = 256;
 /// The rows in a larger folder that goes are not looked up. They count as being as late as their version.
-const MOST_ROWS: u64 = 10_000;
+pub(super) const MOST_ROWS: u64 = 10_000;
 const ROWS_AT_ONCE: usize = 32;
 
 /// The version before an undated one, and that one.
@@ -63,6 +64,10 @@ impl Changes {
         if differences.iter().any(|it| it.old.is_none()) {
             changes.is_in_doubt = for_good(deleted.start_at(&attributes).await)?.is_none();
         }
+        let rows = &attributes;
+        let time = |path: String, link: Link| async move {
+            Ok(Record::read(rows, &path, &link).await?.map(|it| it.time))
+        };
         for difference in differences {
             let row = match &difference.old {
                 None => {
@@ -76,8 +81,7 @@ impl Changes {
                     Some(before.time_ms())
                 }
                 Some(old) => {
-                    let row =
-                        for_good(latest_row(reader, &attributes, &difference.path, old).await)?;
+                    let row = for_good(latest_in(reader, (&difference.path, old), time).await)?;
                     changes.is_in_doubt |= row.is_none();
                     row.unwrap_or(Some(before.time_ms()))
                 }
@@ -88,26 +92,24 @@ impl Changes {
     }
 }
 
-/// The latest time in the rows of `link` at `path`, and of all in it.
-async fn latest_row(
+/// The latest `time` of `link` at `path`, and of all in it.
+pub(super) async fn latest_in<F: Future<Output = Result<Option<u64>, Error>> + Send>(
     reader: &Reader,
-    attributes: &Attributes,
-    path: &str,
-    link: &Link,
+    (path, link): (&str, &Link),
+    time: impl Fn(String, Link) -> F + Sync,
 ) -> Result<Option<u64>, Error> {
-    let row = |path: String, link: Link| async move {
-        Ok((Record::read(attributes, &path, &link).await?.map(|it| it.time), path, link))
-    };
-    let (mut latest, path, link) = row(path.to_owned(), link.clone()).await?;
-    let mut left = vec![(path, link)];
+    let mut latest = time(path.to_owned(), link.clone()).await?;
+    let mut left = vec![(path.to_owned(), link.clone())];
     while let Some((path, link)) = left.pop() {
         let Link::Folder(folder) = link else { continue };
-        let inner = |name: &str| format!("{path}/{name}").trim_start_matches('/').to_owned();
-        let rows = reader.list(&folder).map_ok(|it| row(inner(&it.name), it.link));
-        let mut rows = rows.try_buffered(ROWS_AT_ONCE).boxed();
-        while let Some((time, path, link)) = rows.try_next().await? {
+        let times = reader.list(&folder).map_ok(|FolderEntry { name, link }| {
+            let path = format!("{path}/{name}").trim_start_matches('/').to_owned();
+            left.extend((link.entries() > 0).then(|| (path.clone(), link.clone())));
+            time(path, link)
+        });
+        let mut times = times.try_buffered(ROWS_AT_ONCE).boxed();
+        while let Some(time) = times.try_next().await? {
             latest = latest.max(time);
-            left.extend((link.entries() > 0).then_some((path, link)));
         }
     }
     Ok(latest)

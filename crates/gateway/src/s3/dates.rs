@@ -9,13 +9,14 @@
 //! versions' own clock, so that a file's lead does not grow with the length of a burst.
 
 use std::collections::HashMap;
+use std::future::ready;
 
 use sectionstore_client::{CollectionVersion, Difference, DroppedRows, Error, Link, Reader};
 use sectionstore_protocol::codec;
 use tracing::warn;
 use unicode_normalization::UnicodeNormalization;
 
-use super::compare::{Changes, MOST_DELETIONS, for_good, is_whole};
+use super::compare::{Changes, MOST_DELETIONS, MOST_ROWS, for_good, is_whole, latest_in};
 use super::deletions::Search;
 use super::marks::Marks;
 use super::noted;
@@ -69,6 +70,13 @@ async fn has(
 }
 
 impl Dates {
+    /// The latest time in the rows of `link` at `path` that a `restore` has dropped.
+    fn dropped_time(&self, path: &str, link: &Link) -> Option<u64> {
+        let noted = Some(&self.noted_rows).filter(|all| !all.is_empty());
+        let noted = noted.and_then(|all| all.get(&noted::id(path, link)).copied());
+        latest_dropped(&self.dropped, path, link).max(noted)
+    }
+
     /// When `link` came to `path`, given the time in its `row`.
     pub async fn of(
         &self,
@@ -77,10 +85,7 @@ impl Dates {
         link: &Link,
         row: Option<u64>,
     ) -> Result<Option<u64>, Error> {
-        let mut row = row.max(latest_dropped(&self.dropped, path, link));
-        if !self.noted_rows.is_empty() {
-            row = row.max(self.noted_rows.get(&noted::id(path, link)).copied());
-        }
+        let row = row.max(self.dropped_time(path, link));
         let path = String::from_iter(path.nfc());
         let changes = self.marks.on_the_way(&path)?.into_iter();
         let changes = changes.filter_map(|(at, mark)| Some((at, mark.change?)));
@@ -177,6 +182,14 @@ impl Dates {
                 search.go_on((reader, None), &path, MOST_DELETIONS).await?;
                 row = row.max(search.has_begun().then(|| search.latest()));
                 self.has_guessed |= search.is_in_doubt;
+            }
+            if let Some(folder) = old.as_ref().filter(|it| (1..=MOST_ROWS).contains(&it.entries()))
+                && is_known
+                && !(self.dropped.is_empty() && self.noted_rows.is_empty())
+            {
+                let time = |path: String, link: Link| ready(Ok(self.dropped_time(&path, &link)));
+                // Pages that cannot be read have put the changes in doubt.
+                row = row.max(for_good(latest_in(reader, (&path, folder), time).await)?.flatten());
             }
             let (seen, is_guess) = self.seen(reader, (&path, old.as_ref(), row), own).await?;
             self.has_guessed |= is_guess;

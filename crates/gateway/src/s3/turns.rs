@@ -82,6 +82,11 @@ impl Turns {
         now < until && now < at + LONGEST_WAIT && (crowd.is_starved || owes)
     }
 
+    /// Whether it has lost so often that rows do not help, and the elders must give it a turn.
+    pub fn is_kept_out(&self) -> bool {
+        self.losses > MOST_LOSSES
+    }
+
     /// The row for a version `after` that number, while so many `writes` wait.
     pub fn row(&self, writes: usize, after: u64) -> Option<Crowd> {
         (writes >= LEAST_CROWD).then(|| Crowd {

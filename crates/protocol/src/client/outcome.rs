@@ -46,6 +46,11 @@ pub enum PublishError {
     )]
     #[allow(missing_docs)]
     Misdated { by_all: bool },
+    /// Its number is taken, by this version or by a rival.
+    #[error(
+        "its name has moved on, and the later versions cannot be read now: see `log` before you try again"
+    )]
+    Unread,
     /// An elder may have it, and then it can still be decided.
     #[error("it is not decided yet, though it may still be: {0}")]
     Undecided(WriteError),

@@ -1,113 +1,86 @@
-//! Giving a turn to a publisher that keeps losing the race for a name's next number.
+//! Giving a turn to a publisher that has lost the race for a name's next number.
 //!
 //! A section decides the first successor that it is sent. So a gateway near the elders would keep a distant publisher
-//! out for as long as it has writes, and would never hear of that. The elders do hear of it. They have the name's other
-//! publishers wait for as long as the loser's tries take.
+//! out for as long as it has writes, and would never hear of that. The loser therefore asks the elders for a turn, by
+//! asking them each second to bring back the version that has lost. They refuse that, as elders of every release do,
+//! but have the name's other publishers wait until the loser's next version has come.
 //!
-//! This is each elder's own policy. A turn is bounded, and a pause of twice its length follows it. Only versions that are
-//! signed, new and never decided count as losses, so it takes a grant for the name to get a turn.
+//! This is each elder's own policy. A turn is bounded, and a pause of twice its length follows it. It takes a signed
+//! version that has lately lost, which only a publisher of that name has.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use crate::history::Section;
-use crate::names::Version;
-use crate::{Address, Name, PublicKey, Time};
+use crate::names::{Head, Version};
+use crate::{Name, PublicKey, Time};
 
-/// In a row. Rivals of equal speed seldom lose so many.
-const LOSSES: u32 = 3;
-/// The try that is under way may still lose to a version that was taken before, and the next needs some slack.
-const TRIES_IN_A_TURN: u32 = 3;
+/// A turn ends so long after the last request for it, as its publisher may have found that it has nothing to publish.
+const LEASE: Duration = Duration::from_secs(4);
 /// S3's writes wait for 50 s.
-const TURN: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(20));
-/// A loser who has not tried for so long has given up.
-const FORGET_AFTER: Duration = Duration::from_secs(120);
-const MOST_NAMES: usize = 64;
-const MOST_LOSERS: usize = 32;
-/// A loss counts if its number is among so many last ones.
-const MOST_DECIDED: usize = 256;
-
-/// The races that somebody has lately lost.
-#[derive(Default)]
-pub struct Losers(BTreeMap<Name, Race>);
+const LONGEST_TURN: Duration = Duration::from_secs(30);
+/// A loss counts if its number is among the section's last so many.
+const MOST_DECIDED: usize = 4096;
 
 #[derive(Default)]
-struct Race {
-    /// By the key of their connections, as several may have one grant.
-    losers: BTreeMap<PublicKey, Loser>,
-    /// The last versions, which anybody could send again.
-    decided: VecDeque<Address>,
-    /// Whose turn it is, its start and its end.
-    turn: Option<(PublicKey, Time, Time)>,
+pub struct Losers {
+    decided: VecDeque<(Name, Head)>,
+    /// Each name's last, while it or the pause after it lasts.
+    turns: BTreeMap<Name, Turn>,
 }
 
-struct Loser {
-    losses: u32,
-    /// When it last lost, and the name's number then. Its next try has a higher one.
-    at: Time,
-    number: u64,
+struct Turn {
+    /// The key of its connection, as several publishers may have one grant.
+    whose: PublicKey,
+    start: Time,
+    end: Time,
+}
+
+impl Turn {
+    fn has_passed(&self, now: Time) -> bool {
+        self.end + 2 * (self.end - self.start) <= now
+    }
 }
 
 impl Losers {
     /// Whether a version of `name` has to wait, as it is not the turn of the one who has sent it.
     pub fn holds(&self, now: Time, name: &Name, from: &PublicKey) -> bool {
-        let turn = self.0.get(name).and_then(|race| race.turn);
-        turn.is_some_and(|(whose, _, end)| whose != *from && now < end)
+        self.turns.get(name).is_some_and(|turn| turn.whose != *from && now < turn.end)
     }
 
-    /// The version that `from` has sent is the first for its number, or is decided.
+    /// The version that `from` has sent is the first for its number.
     pub fn handle_win(&mut self, now: Time, name: &Name, from: &PublicKey) {
-        let Some(race) = self.0.get_mut(name) else { return };
-        race.losers.remove(from);
-        if let Some((_, _, end)) = race.turn.as_mut().filter(|(whose, ..)| whose == from) {
-            *end = now.min(*end);
+        if let Some(turn) = self.turns.get_mut(name).filter(|turn| turn.whose == *from) {
+            turn.end = turn.end.min(now);
         }
     }
 
-    /// `from` has sent a `version` that does not follow its name's newest.
-    pub fn handle_late(
+    /// `from` wants `version` brought back, which asks for a turn if that has lost.
+    pub fn handle_ask(
         &mut self,
-        (now, section): (Time, &Section),
+        now: Time,
         (from, version): (PublicKey, &Version),
         is_signed: impl FnOnce() -> bool,
     ) {
-        let (name, address) = (&version.name, version.address());
-        let Some(head) = section.names.get(name).filter(|it| it.number >= version.number) else {
-            return;
+        let start = match self.turns.get(&version.name).filter(|turn| !turn.has_passed(now)) {
+            Some(turn) if turn.whose == from && now < turn.end => turn.start,
+            Some(_) => return,
+            None => now,
         };
-        let race = self.0.get(name);
-        if head.record == address || race.is_some_and(|it| it.decided.contains(&address)) {
-            return self.handle_win(now, name, &from);
-        }
-        let has_room = race.map_or(self.0.len() < MOST_NAMES, |it| it.losers.len() < MOST_LOSERS);
-        let counts = match race.and_then(|it| it.losers.get(&from)) {
-            Some(last) => version.number > last.number,
-            None => has_room,
-        };
-        let is_recent = head.number - version.number < MOST_DECIDED as u64;
-        if !(counts && is_recent && !name.is_register() && is_signed()) {
-            return;
-        }
-        let race = self.0.entry(name.clone()).or_default();
-        let loser = race.losers.entry(from).or_insert(Loser { losses: 0, at: now, number: 0 });
-        let took = now - loser.at;
-        *loser = Loser { losses: loser.losses + 1, at: now, number: head.number };
-        let is_free = race.turn.is_none_or(|(_, start, end)| end + 2 * (end - start) <= now);
-        if loser.losses >= LOSSES && is_free {
-            race.turn = Some((from, now, now + (TRIES_IN_A_TURN * took).clamp(TURN.0, TURN.1)));
+        let mut decided = self.decided.iter().rev();
+        let winner =
+            decided.find(|(name, it)| it.number == version.number && *name == version.name);
+        if winner.is_some_and(|(_, winner)| winner.record != version.address()) && is_signed() {
+            let end = (now + LEASE).min(start + LONGEST_TURN);
+            self.turns.insert(version.name.clone(), Turn { whose: from, start, end });
         }
     }
 
-    pub fn handle_section(&mut self, now: Time, section: &Section) {
-        self.0.retain(|name, race| {
-            let Some(head) = section.names.get(name) else { return false };
-            if race.decided.back() != Some(&head.record) {
-                race.decided.push_back(head.record);
-                race.decided.drain(..race.decided.len().saturating_sub(MOST_DECIDED));
-            }
-            race.losers.retain(|_, loser| now < loser.at + FORGET_AFTER);
-            !race.losers.is_empty() || race.turn.is_some_and(|(.., end)| now < end + 2 * TURN.1)
-        });
+    pub fn handle_section(&mut self, now: Time, section: &Section, before: &Section) {
+        self.turns.retain(|_, turn| !turn.has_passed(now));
+        let moved = section.collections().filter(|(name, it)| before.names.get(name) != Some(it));
+        self.decided.extend(moved.map(|(name, head)| (name.clone(), *head)));
+        self.decided.drain(..self.decided.len().saturating_sub(MOST_DECIDED));
     }
 }
 
@@ -118,35 +91,33 @@ mod tests {
     use crate::history::{Batch, Change};
     use crate::testing::{Cast, key};
 
-    /// Each second a version is decided, and a party sends its rival or, if it `replays`, that very version a second late.
-    /// Gives the seconds in which the others are held.
-    fn held(replays: bool, is_signed: bool) -> Vec<u64> {
+    /// A party sends the version with this `link` each second, for so long. Gives the seconds in which others are held.
+    fn held(link: &str, is_signed: bool, asks_for: u64) -> Vec<u64> {
         let cast = Cast::new(Params::default());
-        let (mut section, mut losers) = (Section::genesis(&cast.network), Losers::default());
-        let ([loser, other], mut last) = ([0, 1].map(|it| key("client", it).public()), None);
-        let mut held = Vec::new();
-        for second in 0..20 {
-            let now = Time(Duration::from_secs(second));
-            let [won, lost] = ["won", "lost"].map(|link| cast.version("maps", last.as_ref(), link));
-            let sent =
-                last.replace(won.version.clone()).filter(|_| replays).unwrap_or(lost.version);
-            let change = Change::Batch(Batch { versions: vec![won], ..Batch::default() });
-            section = cast.decide(&section, change).1.remove(0);
-            losers.handle_section(now, &section);
-            losers.handle_late((now, &section), (loser, &sent), || is_signed);
-            assert!(!losers.holds(now, &sent.name, &loser));
-            held.extend(losers.holds(now, &sent.name, &other).then_some(second));
-        }
-        held
+        let (before, mut losers) = (Section::genesis(&cast.network), Losers::default());
+        let [won, sent] = ["won", link].map(|link| cast.version("maps", None, link));
+        let change = Change::Batch(Batch { versions: vec![won], ..Batch::default() });
+        losers.handle_section(Time::default(), &cast.decide(&before, change).1[0], &before);
+        let [loser, other] = [0, 1].map(|it| key("client", it).public());
+        let is_held = |second: &u64| {
+            let (now, name) = (Time(Duration::from_secs(*second)), &sent.version.name);
+            if *second < asks_for {
+                losers.handle_ask(now, (loser, &sent.version), || is_signed);
+            }
+            assert!(!losers.holds(now, name, &loser));
+            losers.holds(now, name, &other)
+        };
+        (0..100).filter(is_held).collect()
     }
 
     #[test]
-    fn a_loser_who_never_uses_its_turns_holds_a_name_up_for_a_third_of_the_time() {
-        assert_eq!(held(false, true), [2, 3, 4, 11, 12, 13]);
+    fn a_turn_ends_soon_after_its_loser_has_gone_and_takes_a_third_of_the_time_at_most() {
+        assert_eq!(held("lost", true, 2), [0, 1, 2, 3, 4]);
+        assert_eq!(held("lost", true, 100), Vec::from_iter((0..30).chain(90..100)));
     }
 
     #[test]
-    fn neither_decided_versions_nor_forged_ones_get_a_turn() {
-        assert_eq!([held(true, true), held(false, false)], [[0; 0]; 2]);
+    fn neither_a_decided_version_nor_a_forged_one_gets_a_turn() {
+        assert_eq!([held("won", true, 100), held("lost", false, 100)], [[0; 0]; 2]);
     }
 }

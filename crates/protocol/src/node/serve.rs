@@ -149,10 +149,6 @@ impl Node {
                     if let Some(refusal) = refusal_of_version(chain, &request, self.date) {
                         return Some(Response::Refused(refusal));
                     }
-                    let request = match request {
-                        Request::BringBack(undone) => Request::Publish(undone),
-                        other => other,
-                    };
                     elder.handle_request(&mut chain.cx(now), id, from, request);
                     return None;
                 }

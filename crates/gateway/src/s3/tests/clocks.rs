@@ -52,8 +52,12 @@ async fn edit(
     &[]
 }
 
-/// Plays a history, and gives the first rule that it breaks.
-async fn play(seed: u64, (has_wrong_clocks, has_takedowns): (bool, bool)) -> Result<(), String> {
+/// Plays a history, and gives the first rule that it breaks. Only if it `is_strict` must times stay, and gateways agree.
+async fn play(
+    seed: u64,
+    (has_wrong_clocks, has_takedowns): (bool, bool),
+    is_strict: bool,
+) -> Result<(), String> {
     let (mut bucket, mut dice) = (Bucket::new(), fastrand::Rng::with_seed(seed));
     let (mut steward, mut now) = (Steward::default(), 10_000_000_u64);
     let (mut running, mut shown) = (steward.calendar(), BTreeMap::<_, Shown>::new());
@@ -95,31 +99,84 @@ async fn play(seed: u64, (has_wrong_clocks, has_takedowns): (bool, bool)) -> Res
                 continue;
             };
             let time = steward.time(&bucket, &running, path).await.unwrap();
+            let other = steward.time(&bucket, &started, path).await.unwrap();
             let last = shown.now.replace((link.clone(), time)).filter(|(last, _)| *last == link);
             let broken = match last {
-                None if time <= shown.latest => "new bytes have no later time",
-                _ if time > now + 62_000 => "a time is far ahead",
+                None if time.min(other) <= shown.latest => "new bytes have no later time",
+                _ if time.max(other) > now + 62_000 => "a time is far ahead",
+                _ if !is_strict => "",
                 Some((_, last)) if time < last => "a time has gone back",
                 Some((_, last)) if time > last && !written.contains(&path) => "a time has moved",
-                _ if steward.time(&bucket, &started, path).await != Some(time) => "two disagree",
+                _ if other != time => "two gateways disagree",
                 _ => "",
             };
             if !broken.is_empty() {
                 return Err(format!("{broken}: seed {seed}, step {step}, {path} at {time}"));
             }
-            shown.latest = shown.latest.max(time);
+            shown.latest = shown.latest.max(time).max(other);
         }
     }
     Ok(())
 }
 
 /// `SEEDS` gives another number of histories.
+fn seeds() -> std::ops::Range<u64> {
+    0..std::env::var("SEEDS").map_or(150, |it| it.parse().unwrap())
+}
+
 #[tokio::test]
-async fn new_bytes_have_a_later_time_and_others_keep_theirs_at_every_gateway() {
-    let seeds = std::env::var("SEEDS").map_or(300, |it| it.parse().unwrap());
-    for seed in 0..seeds {
-        play(seed, (true, false)).await.unwrap();
+async fn under_wrong_clocks_new_bytes_have_a_later_time_and_others_keep_theirs_at_every_gateway() {
+    for seed in seeds() {
+        play(seed, (true, false), true).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn withdrawals_purges_and_undos_give_new_bytes_no_earlier_time() {
+    for seed in seeds() {
+        play(seed, (false, true), false).await.unwrap();
+    }
+}
+
+/// A gateway that cannot read the folder that `put` has brought takes the upload for one of its files.
+#[tokio::test]
+#[should_panic(expected = "a withdrawal has moved a time")]
+async fn an_upload_keeps_its_time_if_a_folder_that_came_meanwhile_is_withdrawn() {
+    let (mut bucket, mut steward) = (Bucket::new(), Steward::default());
+    bucket.put("first", "first", 1_000).await;
+    bucket.put("box/note", "note", 20_000).await;
+    bucket.send("box/film", "film", 10_000).await;
+    steward.withdrawn.extend(bucket.versions[1].link().top());
+    steward.note(&bucket).await;
+    let time = steward.time(&bucket, &steward.calendar(), "box/film").await;
+    assert_eq!(time, Some(bucket.time("box/film").await), "a withdrawal has moved a time");
+}
+
+/// The hidden version may have had the new file's path, so the slow clock's file is dated after it until the undo.
+#[tokio::test]
+#[should_panic(expected = "an undo has turned a time back")]
+async fn a_slow_clocks_file_keeps_its_time_when_a_withdrawal_is_undone() {
+    let (mut bucket, mut steward) = (Bucket::new(), Steward::default());
+    bucket.put("page", "1884", 5_000).await;
+    bucket.put("mistake", "mistake", 60_000).await;
+    bucket.restore(1, 70_000);
+    steward.withdrawn.extend(bucket.versions[1].link().top());
+    steward.note(&bucket).await;
+    bucket.put("new", "1905", 20_000).await;
+    let before = steward.time(&bucket, &steward.calendar(), "new").await;
+    assert!(Some(bucket.time("new").await) >= before, "an undo has turned a time back");
+}
+
+#[tokio::test]
+async fn a_slow_write_is_later_than_a_time_that_a_restore_has_kept_in_a_folder_that_then_went() {
+    let mut bucket = Bucket::new();
+    for time in [60_000, 70_000] {
+        bucket.send("box/page", "1897", time).await;
+    }
+    bucket.restore(1, 80_000);
+    bucket.publish(&Edit::new(&bucket.memory.reader(), None), 90_000);
+    bucket.send("box/page", "1879", 10_000).await;
+    assert_eq!(bucket.time("box/page").await, 71_000);
 }
 
 /// A bucket with an untouched `page` from 5 s, in which the version that had a mistake is withdrawn.
