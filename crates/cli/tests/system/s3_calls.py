@@ -280,6 +280,9 @@ def presigned() -> None:
     assert "SignatureDoesNotMatch" in shell(f"curl -s -X PUT '{url}&x-amz-copy-source=sample/q'")
     shell(f"echo new > new; curl -fsS -T new '{url}'")
     same(TWO.head_object(**at("q2"))["Metadata"], {"box": "8"})
+    # Only the second key has been replaced.
+    same([ask("GET", key, b"", {"Range": "bytes=2-"})[0] for key in ["q", "q2"]], [206, 412])
+    same(read("q2", Range="bytes=2-"), b"w\n")
 
 
 def xml() -> None:

@@ -16,7 +16,7 @@ pub(super) fn is_wget(request: &HeaderMap) -> bool {
     is_from(request, "Wget/1.")
 }
 
-pub(super) fn is_rclone(request: &HeaderMap) -> bool {
+pub(crate) fn is_rclone(request: &HeaderMap) -> bool {
     is_from(request, "rclone/")
 }
 

@@ -11,7 +11,7 @@ mod inside;
 mod labels;
 mod listing;
 pub(crate) mod media;
-mod mirrors;
+pub(crate) mod mirrors;
 mod misses;
 mod plain;
 mod popularity;
@@ -53,7 +53,7 @@ use self::misses::Misses;
 pub(crate) use self::plain::stream;
 use self::popularity::Popularity;
 use self::ready::{Basis, ReadyAnswers};
-use self::replaced::Replacements;
+pub(crate) use self::replaced::Replacements;
 use crate::admission::Visit;
 use crate::conditions::{Validators, Verdict, unbound_range};
 use crate::deny::{Admitted, unless_withdrawn};
@@ -547,7 +547,12 @@ fn unbound_part(request: &Parts) -> Option<&str> {
 }
 
 fn is_later_part(request: &Parts) -> bool {
-    unbound_part(request).is_some_and(|it| !OPENING_RANGES.contains(&it))
+    request.method == Method::GET && may_resume(&request.headers)
+}
+
+/// Whether a `GET` with these `headers` may go on with a download that has begun in another version.
+pub(crate) fn may_resume(headers: &HeaderMap) -> bool {
+    unbound_range(headers).is_some_and(|it| !OPENING_RANGES.contains(&it))
 }
 
 fn text(headers: &HeaderMap, name: HeaderName) -> Option<&str> {

@@ -36,7 +36,7 @@ const RETRY_AFTER: Duration = Duration::from_secs(2);
 /// After a comparison has failed. Until then, its earlier version is looked into for every path.
 const COMPARE_AGAIN_AFTER: Duration = Duration::from_secs(60);
 
-pub(super) struct Replacements {
+pub(crate) struct Replacements {
     names: Cache<Name, Arc<Mutex<Changes>>>,
     /// Each stands for a version's link, a path and the file there. That stays known if the version is withdrawn.
     seen: Cache<Hash, ()>,

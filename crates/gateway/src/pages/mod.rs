@@ -10,6 +10,9 @@ mod section;
 
 use std::sync::{Arc, Mutex};
 
+use axum::extract::Request;
+use axum::middleware::{self, Next};
+use axum::response::Response;
 use axum::routing::get;
 use axum::{Extension, Router};
 use maud::{Markup, html};
@@ -19,8 +22,10 @@ use sectionstore_protocol::history::Entry;
 use sectionstore_protocol::io::{Party, Source};
 use sectionstore_protocol::{Address, Hash, Prefix};
 
+use crate::content::mirrors::is_rclone;
 use crate::health::{MemberSums, NetworkHealth, SectionCondition, Sum};
 use crate::html::number;
+use crate::problem::Problem;
 use crate::proxy::url;
 use crate::shared::Shared;
 
@@ -89,6 +94,7 @@ pub(crate) fn router(shared: &Shared, collection: Option<Root>) -> Router {
         .route("/section/", get(section::root))
         .route("/section/{prefix}", get(section::get))
         .route("/copies", get(copies::get))
+        .route_layer(middleware::from_fn(unless_rclone))
         .route("/robots.txt", get(ROBOTS))
         .with_state(Arc::new(Site {
             shared: shared.clone(),
@@ -97,6 +103,11 @@ pub(crate) fn router(shared: &Shared, collection: Option<Root>) -> Router {
             abroad,
             histories,
         }))
+}
+
+/// rclone would take a page for an empty folder, and empty its mirror of that.
+async fn unless_rclone(request: Request, next: Next) -> Result<Response, Problem> {
+    if is_rclone(request.headers()) { Err(Problem::Rclone) } else { Ok(next.run(request).await) }
 }
 
 fn home() -> Markup {

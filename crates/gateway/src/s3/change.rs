@@ -234,7 +234,7 @@ impl Change {
                     "the key {path:?} cannot be a path, as {why}"
                 ));
             }
-            _ if self.object.is_some() && self.if_match.is_some() => {
+            _ if self.if_match.is_some() => {
                 return Err(refuse!(NoSuchKey, "there is no key {path:?} for If-Match to match"));
             }
             _ => return Ok(None),

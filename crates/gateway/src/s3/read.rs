@@ -43,7 +43,8 @@ impl Store {
         S3Request { headers: request, method, uri, .. }: &S3Request<T>,
     ) -> S3Result<Found> {
         let _lease = self.shared.budget.lease(0).await.map_err(Refusal::from)?;
-        let (admitted, record) = self.snapshot(bucket).await?.object(key).await?;
+        let snapshot = self.snapshot(bucket).await?;
+        let (admitted, record) = snapshot.object(key).await?;
         if part.is_some_and(|part| part != 1) {
             return Err(
                 refuse!(InvalidPart, "a finished object is one part: ask for a range").into()
@@ -57,6 +58,12 @@ impl Store {
         }
         let bytes = object::length(&admitted.link);
         let range = record.validators().part(request, bytes).map_err(|_| beyond_the_end(bytes))?;
+        // curl and wget resume with no validator.
+        let is_later_part =
+            method == Method::GET && range.is_some() && content::may_resume(request);
+        if is_later_part && super::screen::is_presigned(uri) {
+            snapshot.ensure_not_replaced(key, &admitted.link).await?;
+        }
         let content_range =
             range.as_ref().map(|it| format!("bytes {}-{}/{bytes}", it.start, it.end - 1));
         headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));

@@ -27,9 +27,11 @@ pub(super) const OF_SIGNATURE: [&str; 9] = [
 const MOST_SKEW: Duration = Duration::from_secs(15 * 60);
 
 pub(super) fn is_signed(uri: &Uri, headers: &HeaderMap) -> bool {
-    authorization(headers).starts_with("AWS")
-        || has(uri, "X-Amz-Credential=")
-        || has(uri, "AWSAccessKeyId=")
+    authorization(headers).starts_with("AWS") || is_presigned(uri)
+}
+
+pub(super) fn is_presigned(uri: &Uri) -> bool {
+    has(uri, "X-Amz-Credential=") || has(uri, "AWSAccessKeyId=")
 }
 
 pub(super) fn is_sig_v2(request: &Parts) -> bool {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use sectionstore_client::{Attributes, CollectionVersion, Error, Link, Name, Reader};
+use sectionstore_client::{Attributes, CollectionVersion, Error, Link, Name, Reader, Reference};
 use tokio::sync::OnceCell;
 
 use super::Store;
@@ -11,6 +11,7 @@ use super::object::{Key, Place, Record};
 use super::refusal::{Answer, refuse};
 use crate::deny::{Admitted, unless_withdrawn};
 use crate::place::Location;
+use crate::problem::Problem;
 
 pub(super) struct Snapshot<'a> {
     pub store: &'a Store,
@@ -54,6 +55,16 @@ impl Snapshot<'_> {
             return Err(absent());
         };
         Ok((admitted, self.record(&key.path, &link).await?.ok_or_else(absent)?))
+    }
+
+    /// Fails if a later part of `link` at `path` could be joined to a file that was there lately.
+    pub async fn ensure_not_replaced(&self, path: &str, link: &Link) -> Answer<()> {
+        let Some(version) = &self.version else { return Ok(()) };
+        if Box::pin(self.store.replacements.has_any(&self.reader, version, (path, link))).await? {
+            let numbered = Reference::new(version.root(), path).url();
+            return Err(refuse!(PreconditionFailed, "{}", Problem::Replaced(numbered)));
+        }
+        Ok(())
     }
 
     /// None for a folder that is only on the way to other keys.

@@ -68,3 +68,12 @@ async fn a_mirror_under_another_user_agent_sees_a_correction_of_the_same_length(
     };
     assert_ne!(seen("1884").await, seen("1905").await, "it sees no change");
 }
+
+#[tokio::test]
+async fn rclone_does_not_take_the_networks_page_for_an_empty_folder() {
+    let site = Site::new(0, 64).await;
+    for page in ["/", "/network"] {
+        assert_eq!(site.get(page, &[RCLONE]).await.status(), 400);
+        assert_eq!(site.get(page, &[]).await.status(), 200);
+    }
+}

@@ -432,3 +432,20 @@ async fn puts_that_are_seconds_apart_have_their_own_seconds_after_two_fast_clock
     }
     assert!(seconds.is_sorted_by(|a, b| a < b), "they share a second");
 }
+
+#[tokio::test]
+async fn of_two_deletions_with_one_condition_only_the_first_succeeds() {
+    let mut bucket = Bucket::new();
+    bucket.send("lock", "held", 5_000).await;
+    let mut codes = Vec::new();
+    for _ in 0..2 {
+        let change = Change { if_match: Some(ETagCondition::Any), ..delete("lock") };
+        codes.push(bucket.commit(&[change]).await.remove(0).unwrap().err().map(|it| it.code));
+    }
+    assert_eq!(codes, [None, Some(S3ErrorCode::NoSuchKey)]);
+}
+
+#[test]
+fn a_write_that_is_not_decided_yet_may_pass() {
+    assert!(refuse!(ServiceUnavailable, "the write is not decided yet").may_pass());
+}
