@@ -149,7 +149,7 @@ From [docs/s3.md](../docs/s3.md).
 
 **Times and checksums**
 
-- Objects' times: To find those times, a gateway reads the versions that S3 has not made, once after each start. With thousands of them, requests get 503 until it has. If one cannot be read for 30 s, it counts as a change of every file.
+- Objects' times: To find those times, a gateway reads the versions that S3 has not made, once after each start. With thousands of them, requests get 503 until it has. They also get 503 while one is out of reach.
 - If two `put`s of a file share a second, a condition with that date counts the file as changed.
 
 **S3**

@@ -16,4 +16,4 @@
 
 **Test.** `deletions_leave_no_row_that_their_keys_open_and_move_no_other_keys_time`.
 
-**Cost.** An upload reads up to 256 versions if objects that are younger than itself were deleted meanwhile. Past that, or if one cannot be read, it is dated after them.
+**Cost.** An upload reads the versions that have deleted since an object younger than itself was. If one is taken down, it is dated after them. A bound of 256 versions [has gone](times-from-one-state.md).

@@ -12,4 +12,4 @@
 
 **Cost.** By estimate, 30 MB of temporary files and 3 MB of memory for each 250,000 paths. A crafted version can hold its bucket up 16 times as long as before.
 
-**What is left.** Every file is still dated anew beyond 16 million paths, or 4 million in one version, if the temporary disk is full, or once `restore` has replaced 32 MiB of rows.
+**What is left.** Every file is still dated anew beyond 16 million paths, or 4 million in one version, or once `restore` has replaced 32 MiB of rows. A full temporary disk [now gives 503](times-from-one-state.md).

@@ -18,4 +18,4 @@ A test of this fix found [two](upload-after-a-delete-turns-time-back.md) [more](
 
 **Test.** `s3/tests/dates.rs`.
 
-**Cost.** After each start, a name's first request waits for a record and a few pages of each version that `put` or 0.4.0 has made. That was not timed on home links. An unreadable version, or one beyond [the bounds](many-files-date-every-object-anew.md), dates every file anew, so a sync may pass over a correction from before it.
+**Cost.** After each start, a name's first request waits for a record and a few pages of each version that `put` or 0.4.0 has made. That was not timed on home links. A version that every node has lost, or one beyond [the bounds](many-files-date-every-object-anew.md), dates every file anew, so a sync may pass over a correction from before it.

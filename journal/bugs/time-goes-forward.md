@@ -1,6 +1,6 @@
 # A withdrawn version moves files' times forward
 
-**Fixed in 0.6.0 for right clocks, and [open](#an-independent-test) for a version that is dated ahead:** each withdrawal notes what it hides, and its notice names the note. See [the fix](#the-fix-the-notice-names-the-note), which has replaced the edits' notes below. An independent test of S3 found it in 0.4.0.
+**Fixed in 0.6.0 for right clocks, and [open](#an-independent-test) for a version that is dated ahead, which [elders now limit to a minute](../dates.md):** each withdrawal notes what it hides, and its notice names the note. See [the fix](#the-fix-the-notice-names-the-note), which has replaced the edits' notes below. An independent test of S3 found it in 0.4.0.
 
 **How it showed.** After `restore` and `withdraw --written-by`, an untouched file had the time of the `restore`. `aws s3 sync` passed over a correction that had been made before.
 
