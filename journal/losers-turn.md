@@ -9,7 +9,7 @@ A publisher that has lost a race asks the elders each second to have the name's 
 | The gateway leaves longer gaps | Not built. A try takes ten seconds at that distance, and the gap would have to be twice that, whether or not anybody waits. |
 | The loser writes a row, as [gateways do](s3-writes.md) | It cannot: a row takes a version. |
 | Elders count each party's losses, and give three times its last try after three | Built first. The `rm` took 50, 51 and 55 s. But a gateway that loses a conditional write has nothing more to publish, and would have left the name idle for its whole turn. |
-| **The loser asks, and the turn ends four seconds after its last request** | RESULT3 It needs no guess at the loser's speed. |
+| **The loser asks, and the turn ends four seconds after its last request** | It took 17 s, and 7 s with no upload beside it. It needs no guess at the loser's speed. |
 
 A command asks after its first loss. A gateway asks after its fourth, when [its rows](s3-writes.md) have not helped.
 

@@ -108,6 +108,8 @@ impl Dates {
         begun: u64,
     ) -> Result<(u64, bool), Error> {
         let own = match old {
+            // Its files without rows have the time at which it came.
+            Some(old) if old.entries() > 0 => row.max(self.of(reader, path, old, None).await?),
             Some(old) => self.of(reader, path, old, row).await?,
             None => row.max(Some(self.unread)),
         };
@@ -129,6 +131,13 @@ impl Dates {
             }
         }
         Ok((seen, is_guess))
+    }
+
+    /// Whether these still know the time that `path` had in the version with this `number`.
+    pub fn remember(&self, path: &str, number: u64) -> Result<bool, Error> {
+        let path = String::from_iter(path.nfc());
+        let mut marks = self.marks.on_the_way(&path)?.into_iter();
+        Ok(marks.all(|(_, mark)| mark.change.is_none_or(|(last, ..)| last <= number)))
     }
 
     /// Whether `path` may have had other bytes in the second of `time`.

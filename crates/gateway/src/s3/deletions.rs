@@ -108,7 +108,9 @@ impl Search {
                 let attributes = Attributes::of(reader, Some(&version));
                 let time = match (reader.resolve(version.link(), path).await, dates) {
                     (Err(Error::NoSuchPath(_)), _) => return Ok((0, read(&attributes).await?)),
-                    (Ok(link), Some(dates)) if link.entries() == 0 => {
+                    (Ok(link), Some(dates))
+                        if link.entries() == 0 && dates.remember(path, version.number())? =>
+                    {
                         let row = Record::read(&attributes, path, &link).await?.map(|it| it.time);
                         dates.of(reader, path, &link, row).await?
                     }

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use sectionstore_client::testing::{Mishap, fail_each_call};
-use sectionstore_client::{Edit, Unread};
+use sectionstore_client::{Attributes, Edit, Unread};
 
+use super::super::dates::way_to;
 use super::dates::{Bucket, delete};
 use super::withdrawn::{Steward, chunks};
 use super::*;
@@ -50,6 +51,26 @@ async fn edit(
         _ => bucket.put(path, text, clock).await,
     }
     &[]
+}
+
+/// A line for each version: its date, and what it has at `path`.
+async fn story(bucket: &Bucket, steward: &Steward, path: &str) -> String {
+    let (reader, mut story) = (bucket.memory.reader(), String::new());
+    for version in &bucket.versions {
+        let (number, date) = (version.number(), version.time_ms());
+        let by = if version.last_undated() == Some(version.address()) { "put" } else { "S3" };
+        story += &format!("{number} by {by} at {date}:");
+        for at in way_to(path) {
+            let Ok(link) = reader.resolve(version.link(), at).await else { break };
+            let row = Record::read(&Attributes::of(&reader, Some(version)), at, &link).await;
+            let is_hidden =
+                [&steward.withdrawn, &steward.purged].iter().any(|it| it.contains(&link.top()[0]));
+            let (top, row) = (link.top()[0], row.unwrap().map(|it| it.time));
+            story += &format!(" /{at} {top:.4} {row:?}{}", if is_hidden { " hidden" } else { "" });
+        }
+        story += "\n";
+    }
+    story
 }
 
 /// Plays a history, and gives the first rule that it breaks. Only if it `is_strict` must times stay, and gateways agree.
@@ -111,7 +132,11 @@ async fn play(
                 _ => "",
             };
             if !broken.is_empty() {
-                return Err(format!("{broken}: seed {seed}, step {step}, {path} at {time}"));
+                let story = story(&bucket, &steward, path).await;
+                return Err(format!(
+                    "{broken}: seed {seed}, step {step}, {path} at {time} or {other}, after {}\n{story}",
+                    shown.latest
+                ));
             }
             shown.latest = shown.latest.max(time).max(other);
         }
@@ -119,23 +144,31 @@ async fn play(
     Ok(())
 }
 
-/// `SEEDS` gives another number of histories.
-fn seeds() -> std::ops::Range<u64> {
-    0..std::env::var("SEEDS").map_or(150, |it| it.parse().unwrap())
+/// `SEEDS=A..B` gives other histories.
+async fn play_all(faults: (bool, bool), is_strict: bool) {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..150".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    let mut broken = Vec::new();
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
+        broken.extend(play(seed, faults, is_strict).await.err());
+    }
+    assert!(broken.is_empty(), "{}", broken.join("\n"));
 }
 
 #[tokio::test]
 async fn under_wrong_clocks_new_bytes_have_a_later_time_and_others_keep_theirs_at_every_gateway() {
-    for seed in seeds() {
-        play(seed, (true, false), true).await.unwrap();
-    }
+    play_all((true, false), true).await;
 }
 
 #[tokio::test]
 async fn withdrawals_purges_and_undos_give_new_bytes_no_earlier_time() {
-    for seed in seeds() {
-        play(seed, (false, true), false).await.unwrap();
-    }
+    play_all((false, true), false).await;
+}
+
+#[tokio::test]
+async fn seeds_that_once_failed() {
+    play(1192, (true, false), true).await.unwrap();
+    play(5341, (false, true), false).await.unwrap();
 }
 
 /// A gateway that cannot read the folder that `put` has brought takes the upload for one of its files.
