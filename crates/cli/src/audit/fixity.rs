@@ -89,7 +89,7 @@ impl<'a> FixityReport<'a> {
     /// Reads every file that is not missing, and lists its checksum. What is taken down keeps its line of an earlier list.
     pub async fn write_checksums(&self, reader: &Reader, to: &Path) -> Result<()> {
         let cannot_write = || format!("cannot write {}", to.display());
-        let closed = self.inventory.items(self.copies).filter(|it| it.fixity == Fixity::TakenDown);
+        let closed = self.inventory.items(self.copies).filter(|it| it.is_taken_down);
         let closed = BTreeSet::from_iter(closed.map(|item| escape(&name(&item))));
         let is_closed = |name: &str| {
             let folders = name.match_indices('/').map(|(at, _)| &name[..=at]);
@@ -104,7 +104,7 @@ impl<'a> FixityReport<'a> {
         let files = || {
             self.inventory.items(self.copies).filter_map(|item| match (name(&item), item.link) {
                 (name, Link::File(file))
-                    if !matches!(item.fixity, Fixity::Missing | Fixity::TakenDown) =>
+                    if item.fixity != Fixity::Missing && !item.is_taken_down =>
                 {
                     Some((name, file))
                 }

@@ -133,14 +133,16 @@ impl Args {
         mut subjects: Vec<Subject>,
         console: Console,
     ) -> Result<()> {
-        let record = self.record.as_ref().map(|dir| Record::open(dir, client.network()));
-        let record = record.transpose()?;
-        let began = record.as_ref().map_or_else(Timestamp::now, |record| record.began);
+        let started = Timestamp::now();
         let bar =
             console::progress("{spinner} {msg} {elapsed}").with_message("replaying histories");
         let scan = client.scan_and_confirm().await?.complete()?;
+        let heads = || Subject::heads(&scan).map(|record| record.to_string()).collect();
+        let record = self.record.as_ref().map(|dir| Record::open(dir, client.network(), heads()));
+        let record = record.transpose()?;
+        let began = record.as_ref().map_or(started, |record| record.began);
         if link.is_none() && !self.histories_only {
-            subjects = Subject::all(client, &scan, began).await;
+            subjects = Subject::all(client, &scan, record.as_ref()).await;
         }
         let mut unconfirmed = scan.unconfirmed;
         let dir = self.keep.clone().or_else(|| self.access.map_dir());

@@ -7,7 +7,7 @@
 //! | `DATE.json`, `DATE.slices.jsonl` | the report of a round that has ended, and those lines |
 //! | `manifests` | the manifests that rounds have read |
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
@@ -31,6 +31,8 @@ pub struct Record {
     lines: File,
     once_short: File,
     pub began: Timestamp,
+    /// The record of each collection's newest version at that time.
+    pub heads: BTreeSet<String>,
     lock: File,
 }
 
@@ -45,6 +47,9 @@ impl Drop for Record {
 struct Beginning {
     network: String,
     began: String,
+    /// A round that an earlier release has begun has none, and so vouches for no version.
+    #[serde(default)]
+    heads: BTreeSet<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -60,8 +65,8 @@ struct SoundSlice {
 }
 
 impl Record {
-    /// Begins a round in `dir`, unless one is under way.
-    pub fn open(dir: &Path, network: &Network) -> Result<Self> {
+    /// Begins a round in `dir` with these `heads`, unless one is under way.
+    pub fn open(dir: &Path, network: &Network, heads: BTreeSet<String>) -> Result<Self> {
         let lock = fs::create_dir_all(dir).and_then(|()| File::create(dir.join("lock")));
         let lock = lock.with_context(|| format!("cannot write in {}", dir.display()))?;
         lock.try_lock().map_err(|_| anyhow!("another audit is using {}", dir.display()))?;
@@ -69,7 +74,8 @@ impl Record {
         let once_short = File::options().append(true).create(true).open(dir.join(ONCE_SHORT))?;
         if !path.try_exists()? {
             File::create(dir.join(ONCE_SHORT))?.sync_all()?;
-            let first = Beginning { network: network.clone(), began: date(Timestamp::now()) };
+            let first =
+                Beginning { network: network.clone(), began: date(Timestamp::now()), heads };
             replace(&path, &serde_json::to_string(&first)?)?;
         }
         let (text, name) = (text::read(&path)?, path.display());
@@ -80,7 +86,14 @@ impl Record {
         if !text.ends_with('\n') {
             lines.write_all(b"\n")?;
         }
-        Ok(Self { dir: dir.into(), lines, once_short, began: first.began.parse()?, lock })
+        Ok(Self {
+            dir: dir.into(),
+            lines,
+            once_short,
+            began: first.began.parse()?,
+            heads: first.heads,
+            lock,
+        })
     }
 
     pub fn manifests(&self) -> PathBuf {
@@ -184,14 +197,25 @@ mod tests {
     #[test]
     fn the_folder_is_free_again_although_a_child_process_shares_its_lock() -> Result<()> {
         let (dir, cast) = (tempfile::tempdir()?, Cast::new(Default::default()));
-        let _shared = Record::open(dir.path(), &cast.network)?.lock.try_clone()?;
-        Record::open(dir.path(), &cast.network).map(drop)
+        let _shared = Record::open(dir.path(), &cast.network, BTreeSet::new())?.lock.try_clone()?;
+        Record::open(dir.path(), &cast.network, BTreeSet::new()).map(drop)
+    }
+
+    #[test]
+    fn a_round_keeps_the_versions_with_which_it_has_begun() -> Result<()> {
+        let (dir, cast) = (tempfile::tempdir()?, Cast::new(Default::default()));
+        let open = |head: &str| Record::open(dir.path(), &cast.network, [head.into()].into());
+        drop(open("first")?);
+        assert_eq!(open("second")?.heads, ["first".into()].into());
+        open("second")?.finish(&(), &Copies::default())?;
+        assert_eq!(open("third")?.heads, ["third".into()].into());
+        Ok(())
     }
 
     #[test]
     fn short_chunks_outlast_a_run_and_a_torn_line_but_not_their_round() -> Result<()> {
         let (dir, cast) = (tempfile::tempdir()?, Cast::new(Default::default()));
-        let open = || Record::open(dir.path(), &cast.network);
+        let open = || Record::open(dir.path(), &cast.network, BTreeSet::new());
         let chunks = [b"a", b"b", b"c"].map(|bytes| Address::of_chunk(bytes));
         open()?.note_short(&chunks[..2])?;
         open()?.once_short.write_all(b"12ab\xff")?;

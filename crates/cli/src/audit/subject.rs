@@ -7,9 +7,10 @@ use bytesize::ByteSize;
 use futures_util::{StreamExt, stream};
 use jiff::Timestamp;
 use sectionstore_client::{Client, CollectionVersion, Link, NetworkScan};
+use sectionstore_protocol::Address;
 use serde::Serialize;
 
-use super::record::date;
+use super::record::{Record, date};
 use crate::console::count;
 
 const READ_AT_ONCE: usize = 64;
@@ -52,15 +53,18 @@ impl Subject {
         }
     }
 
-    /// The newest version of each collection, for an audit that `began` then.
-    pub async fn all(client: &Client, scan: &NetworkScan, began: Timestamp) -> Vec<Self> {
+    /// The record of each collection's newest version.
+    pub fn heads(scan: &NetworkScan) -> impl Iterator<Item = Address> {
+        scan.sections.iter().flat_map(|section| section.collections()).map(|(_, head)| head.record)
+    }
+
+    /// The newest version of each collection, for an audit that may resume the round of a `record`.
+    pub async fn all(client: &Client, scan: &NetworkScan, record: Option<&Record>) -> Vec<Self> {
         let reader = client.reader();
-        let heads = scan.sections.iter().flat_map(|section| section.names.iter());
-        let collections = heads.filter(|(name, _)| !name.is_register());
-        let reads = stream::iter(collections).map(|(_, head)| reader.version(head.record));
+        let reads = stream::iter(Self::heads(scan)).map(|head| reader.version(head));
         let read = reads.buffer_unordered(READ_AT_ONCE).take_until(tokio::time::sleep(READ_WITHIN));
         let subject = |version: CollectionVersion| Self {
-            is_later: version.time() as i64 > began.as_second(),
+            is_later: record.is_some_and(|it| !it.heads.contains(&version.address().to_string())),
             ..Self::new(Some(&version), "", version.link())
         };
         let mut all =

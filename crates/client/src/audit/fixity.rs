@@ -15,7 +15,7 @@ use crate::file::Shape;
 use crate::folder::MAX_NESTING;
 use crate::manifest::Manifest;
 use crate::tree::{Below, Bounds, Branch};
-use crate::{Error, FolderEntry, Link, Reader};
+use crate::{Error, FolderEntry, Link, Reader, Unread};
 
 /// All that lies under a link.
 pub struct Inventory {
@@ -36,7 +36,12 @@ pub struct InventoryItem {
     pub link: Link,
     /// That of its worst chunk.
     pub fixity: Fixity,
+    /// Whether any of its chunks is taken down, although another fault may be worse.
+    pub is_taken_down: bool,
 }
+
+/// An item's [`Fixity`], and whether any of it is taken down.
+type Verdict = (Fixity, bool);
 
 /// How safe an item is. The worst is the least.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,7 +58,8 @@ pub enum Fixity {
 }
 
 impl Inventory {
-    /// Reads the manifests under `link`, and goes on past those that cannot be read.
+    /// Reads the manifests under `link`, and goes on past those that no node has. A refusal says nothing of a
+    /// manifest, and ends the walk.
     pub async fn take(reader: &Reader, link: &Link) -> Result<Self, Error> {
         // If a section is away, as many manifests may be missing as there are items.
         let bounds =
@@ -70,7 +76,11 @@ impl Inventory {
                 .map_err(|flaw| Error::Flawed(address, flaw))?
                 .branches(shape)
         };
-        let passes = |cause: &Error| !matches!(cause, Error::Closed | Error::Foreign);
+        let passes = |cause: &Error| match cause.unread() {
+            Unread::TakenDown | Unread::Missing(_) => true,
+            Unread::Flawed => !matches!(cause, Error::Foreign),
+            Unread::Absent | Unread::Unknown => false,
+        };
         bounds.collect(Branch::top(shape, link)?, (&mut chunks, usize::MAX), passes, open).await?;
         let manifests = manifests.into_inner().expect("nothing panics under this lock");
         Ok(Self { link: link.clone(), shape, manifests, chunks, takedowns: Takedowns::default() })
@@ -108,7 +118,7 @@ struct Items<'a> {
     inventory: &'a Inventory,
     short: BTreeMap<Address, usize>,
     /// Manifests, by their identity.
-    judged: HashMap<Hash, Fixity>,
+    judged: HashMap<Hash, Verdict>,
     stack: Vec<WalkItem>,
 }
 
@@ -140,15 +150,15 @@ impl Items<'_> {
         let top = Branch::top(self.inventory.shape, &link).ok();
         // `get` refuses a folder that lies so deep.
         let Some(top) = top.filter(|_| !is_folder || nesting < MAX_NESTING) else {
-            return InventoryItem { path, link, fixity: Fixity::Missing };
+            return InventoryItem { path, link, fixity: Fixity::Missing, is_taken_down: false };
         };
-        let fixity = self.worst(&top);
+        let (fixity, is_taken_down) = self.worst(Fixity::Sound, &top);
         if is_folder {
             self.stack.extend(
                 top.into_iter().map(|page| WalkItem::Page(path.as_str().into(), page, nesting)),
             );
         }
-        InventoryItem { path, link, fixity }
+        InventoryItem { path, link, fixity, is_taken_down }
     }
 
     fn turn(&mut self, path: &Arc<str>, page: &Branch, nesting: u32) {
@@ -165,30 +175,31 @@ impl Items<'_> {
         }
     }
 
-    fn worst(&mut self, branches: &[Branch]) -> Fixity {
-        branches.iter().map(|branch| self.judge(branch)).min().unwrap_or(Fixity::Sound)
+    fn worst(&mut self, own: Fixity, branches: &[Branch]) -> Verdict {
+        let all = branches.iter().map(|branch| self.judge(branch));
+        all.fold((own, false), |one, other| (one.0.min(other.0), one.1 || other.1))
     }
 
     /// The worst of its chunk and of all below it in the same file or listing.
-    fn judge(&mut self, branch: &Branch) -> Fixity {
+    fn judge(&mut self, branch: &Branch) -> Verdict {
         let own = match self.short.get(&branch.address()) {
             None => Fixity::Sound,
             Some(0) => Fixity::Missing,
             Some(copies) => Fixity::Short(*copies),
         };
         if self.inventory.takedowns.of(&branch.address()).is_some() {
-            return own.min(Fixity::TakenDown);
+            return (own.min(Fixity::TakenDown), true);
         } else if branch.is_data() {
-            return own;
+            return (own, false);
         }
         let identity = branch.identity();
         if let Some(fixity) = self.judged.get(&identity) {
             return *fixity;
         }
         let fixity = match self.inventory.open(branch) {
-            Some(Below::Branches(branches)) => own.min(self.worst(&branches)),
-            Some(Below::Entries(_)) => own,
-            None => Fixity::Missing,
+            Some(Below::Branches(branches)) => self.worst(own, &branches),
+            Some(Below::Entries(_)) => (own, false),
+            None => (Fixity::Missing, false),
         };
         self.judged.insert(identity, fixity);
         fixity

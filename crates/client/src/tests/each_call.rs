@@ -4,7 +4,8 @@ use futures_util::{StreamExt, TryStreamExt};
 
 use super::*;
 use crate::FolderEntry;
-use crate::testing::fail_each_call;
+use crate::audit::Inventory;
+use crate::testing::{Failure, Mishap, fail_each_call};
 
 /// A folder of several pages, whose files have several chunks.
 async fn box_of_scans() -> (Arc<Memory>, (Arc<Memory>, Link)) {
@@ -39,4 +40,17 @@ async fn the_harness_finds_a_listing_that_drops_its_errors() {
         Ok::<_, Error>(names.collect::<Vec<_>>().await)
     };
     fail_each_call(box_of_scans, list, async |_| {}).await;
+}
+
+/// Only a manifest that no node has is missing. The count of copies would call that so too.
+#[tokio::test(start_paused = true)]
+async fn an_inventory_takes_no_refusal_for_a_missing_manifest() {
+    for failure in [Failure::Allowance, Failure::Busy, Failure::Silence, Failure::ShutOut] {
+        for call in 0..2 {
+            let (memory, (_, link)) = box_of_scans().await;
+            let at = memory.state().calls + call;
+            memory.state().mishap = Some((at, Mishap::Once(failure)));
+            assert!(Inventory::take(&memory.reader(), &link).await.is_err(), "{failure:?}");
+        }
+    }
 }
