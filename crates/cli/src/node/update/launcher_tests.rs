@@ -169,3 +169,16 @@ fn the_shelf_is_cleared_only_of_the_nodes_own_files() {
     Shelf::of(dir.path()).prepare([ReleaseNumber::OWN; 2]).unwrap();
     assert!(owners.join("draft").exists() && !program.path().parent().unwrap().exists());
 }
+
+#[test]
+fn news_of_a_third_release_leaves_the_way_back_until_the_trial_is_passed() {
+    let (dir, [on_trial, third]) = (folder(), [100, 101].map(|it| ReleaseNumber([it, 0, 0])));
+    let (shelf, proven) = (Shelf::of(dir.path()), chosen(&dir, NEWER));
+    proven.note_passed().unwrap();
+    let tried = chosen(&dir, on_trial);
+    shelf.prepare([on_trial, third]).unwrap();
+    assert_eq!(shelf.newest(Some(on_trial)).map(|it| it.number), Some(NEWER));
+    tried.note_passed().unwrap();
+    shelf.prepare([on_trial, third]).unwrap();
+    assert!(!proven.path().exists());
+}

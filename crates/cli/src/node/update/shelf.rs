@@ -67,8 +67,8 @@ impl Shelf {
         !self.node.join("format").exists()
     }
 
-    /// Makes the shelf, and clears it of all but the releases to `keep`.
-    pub fn prepare(&self, keep: [ReleaseNumber; 2]) -> Result<()> {
+    /// Makes the shelf, and clears it of all but the `running` release, the `wanted` one, and the ways back from a trial.
+    pub fn prepare(&self, [running, wanted]: [ReleaseNumber; 2]) -> Result<()> {
         // An unplugged disk's folder must not be made anew.
         ensure!(!self.is_unplugged(), "the node's folder is gone");
         durable::create_dir(&self.path())?;
@@ -77,7 +77,15 @@ impl Shelf {
             "another user could change what is in {}, so nothing there is run: install it by hand",
             self.path().display()
         );
-        let others = self.numbers().into_iter().filter(|number| !keep.contains(number));
+        let passed =
+            self.numbers().into_iter().rfind(|it| *it <= running && self.program(*it).has_passed());
+        let is_way_back = |it: &ReleaseNumber| {
+            passed <= Some(*it) && *it < running && self.program(*it).is_chosen()
+        };
+        let others = self
+            .numbers()
+            .into_iter()
+            .filter(|it| ![running, wanted].contains(it) && !is_way_back(it));
         Ok(others.map(|number| self.program(number)).try_for_each(|it| it.clear())?)
     }
 
