@@ -170,14 +170,14 @@ impl Counter {
         let issued = self.issued(address, old.proof())?.ok_or(Refusal::Unknown)?;
         // With other terms, a void invite could pass for a live one.
         ensure!(old.invite.invitation().verify(&self.network), Refusal::Unknown);
+        ensure!(!matches!(visit.standing, Standing::Revoked), Refusal::Revoked);
         ensure!(issued.machine.is_some() || visit.now >= issued.expires, Refusal::Unused);
         ensure!(issued.reissue_from.is_some_and(|from| from <= visit.now), Refusal::Reissued);
         let own = old.invite.invitation().node.map(|key| Hash(key.0)).or(issued.machine);
         match visit.standing {
             Standing::Member(key) if own == Some(Hash(key.0)) => bail!(Refusal::Running),
-            Standing::Revoked => bail!(Refusal::Revoked),
             Standing::Unknown => bail!(Refusal::Unchecked),
-            Standing::Member(_) | Standing::Absent => {}
+            Standing::Member(_) | Standing::Absent | Standing::Revoked => {}
         }
         self.within_share(visit, |desk| {
             let new = desk.issue(visit, visit.now + BETWEEN_REISSUES)?;
