@@ -81,7 +81,7 @@ impl StableContacts {
         self.is_lost = false;
     }
 
-    /// The node has started from a disk by which it is a member.
+    /// The node has started from a disk by which it is a member, or has moved. Only a question tells a contact of that.
     pub fn restarted(&mut self, now: Time) {
         self.restarted_at = Some(now);
     }

@@ -56,7 +56,13 @@ impl World {
         self.announce(&notices);
     }
 
+    /// How often the host has asked a stable contact.
+    pub fn questions_to_contacts(&self, host: HostId) -> u32 {
+        self.host(host).questions_to_contacts
+    }
+
     pub(super) fn ask_contact(&mut self, host: HostId) {
+        self.host_mut(host).questions_to_contacts += 1;
         // A name to resolve, a connection and a request.
         let at = self.now + millis(1) + 6 * self.setup.conditions.delay;
         self.queue.push(at, Event::Directed(host, self.host(host).life));

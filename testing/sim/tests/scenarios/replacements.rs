@@ -1,7 +1,7 @@
 //! Machines that take others' places, and machines that come back.
 
 use sectionstore_protocol::Invite;
-use sectionstore_sim::{Bandwidth, Setup, World, secs};
+use sectionstore_sim::{Bandwidth, Direction, Setup, World, secs};
 
 use crate::words::*;
 
@@ -56,4 +56,20 @@ fn nodes_that_have_often_been_off_are_let_back_into_a_section_that_lacks_holders
         world.run_for(secs(10));
     }
     assert_works(&mut world);
+}
+
+/// Its questions have backed off to one in ten minutes by then.
+#[test]
+fn a_node_that_moves_after_a_long_outage_asks_the_way_at_once() {
+    let mut world = one_section(0, 4, 7);
+    world.name_contact();
+    let node = adults(&world)[0];
+    world.partition(&[node], Direction::Both);
+    world.run_for(secs(3000));
+    let asked = |world: &World| world.questions_to_contacts(node);
+    let before = asked(&world);
+    world.step_until("its next question", secs(700), |w| asked(w) > before);
+    world.run_for(secs(60));
+    world.move_home(node);
+    world.step_until("it asks", secs(5), |w| asked(w) > before + 1);
 }
