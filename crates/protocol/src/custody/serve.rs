@@ -7,7 +7,7 @@ use super::companions;
 use super::neighbours::{Neighbour, Neighbours};
 use super::room::Watermark;
 use super::storage::{Job, Purpose, Question, RequestKind, Shown, Storage, Work};
-use super::uplink::{Uplink, Waiting};
+use super::uplink::{SCARCE_COPIES, Uplink, Waiting};
 use super::vouchers;
 use crate::chunk::{self, Chunk, Slice, footprint};
 use crate::disk::{DiskError, DiskResult, Done};
@@ -63,8 +63,13 @@ impl Server {
         let rank = (*need, newcomer.map(|(address, member)| (member.since, *address)));
         let len = companions::keep_allowed(cx, &storage.catalog, &question.address, more);
         let (id, party) = (question.id, Party::of(cx.section, question.from));
+        let others = place.zip(storage.catalog.get(&question.address)).map(|(place, known)| {
+            known.claims.among(&place.flags(Neighbour::copies_count)).count()
+        });
+        let is_scarce =
+            rank.0 < custody::Need::Spare && others.is_some_and(|it| it < SCARCE_COPIES);
         let uplink = &mut self.uplinks[usize::from(matches!(party, Party::Stranger(_)))];
-        if !uplink.push(Waiting { question, party, rank, len, since: cx.now }) {
+        if !uplink.push(Waiting { question, party, rank, is_scarce, len, since: cx.now }) {
             cx.out.reply(id, Response::Refused(Refusal::Busy));
         }
     }

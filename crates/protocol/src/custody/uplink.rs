@@ -5,7 +5,7 @@
 //! and only a few copies are on their way at a time. The link may be slower or faster than the node
 //! thinks, so a copy gives up its place when the link should have carried it, or sooner if its asker asks again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::storage::Question;
@@ -14,6 +14,10 @@ use crate::io::{Party, earliest};
 use crate::wire::custody::{LONGEST_HOLD, Need};
 use crate::{Address, PublicKey, Time};
 
+/// A chunk with no more copies than this is *scarce*.
+pub const SCARCE_COPIES: usize = 2;
+/// A scarce chunk that has just been sent is scarce no more. The node hears of the new copy before it has sent so many.
+const SCARCE_REMEMBERED: usize = 256;
 /// The copies on their way take the link this long, and one copy more. There may always be two.
 const WINDOW: Duration = Duration::from_secs(1);
 /// A link without a limit is taken to carry so many bytes a second: 20 Mbit/s.
@@ -21,6 +25,8 @@ const USUAL_RATE: u64 = 2_500_000;
 /// Need is only the asker's word. So one copy in so many goes to the asker that has had none for
 /// longest: among those that need a holder's copy, and among the rest.
 const IN_TURN: [u32; 2] = [4, 16];
+/// The first of those while a request waits whose chunk the node itself knows to be scarce.
+const IN_TURN_BESIDE_SCARCE: u32 = 16;
 /// An asker that has had no copy for this long is like one that has never had any.
 const MEMORY: Duration = Duration::from_secs(600);
 /// Requests that may wait, whoever asks, and what each party may have waiting beyond those.
@@ -39,6 +45,8 @@ pub struct Waiting {
     pub question: Question,
     pub party: Party,
     pub rank: Rank,
+    /// Whether it is for a holder, and the node knows of few copies itself. That goes before any asker's word.
+    pub is_scarce: bool,
     pub len: u32,
     pub since: Time,
 }
@@ -71,6 +79,8 @@ pub struct Uplink {
     pub pressed_until: Time,
     /// The copies sent since the last turn of each kind in [`IN_TURN`].
     since_turn: [u32; 2],
+    /// The scarce chunks that were last sent.
+    scarce_sent: VecDeque<Address>,
     served: BTreeMap<PublicKey, Time>,
 }
 
@@ -80,7 +90,8 @@ impl Uplink {
     }
 
     /// False if there is no place for the request.
-    pub fn push(&mut self, request: Waiting) -> bool {
+    pub fn push(&mut self, mut request: Waiting) -> bool {
+        request.is_scarce &= !self.scarce_sent.contains(&request.question.address);
         if let Some(at) = self.sent.iter().position(|it| it.to == request.question.from.key) {
             self.sent.remove(at);
         }
@@ -95,13 +106,16 @@ impl Uplink {
         self.waiting.first()?;
         self.sent.retain(|sent| now < sent.until);
         let waiting = || self.waiting.iter().enumerate();
+        let has_scarce = waiting().any(|(_, it)| it.is_scarce);
+        let periods = [if has_scarce { IN_TURN_BESIDE_SCARCE } else { IN_TURN[0] }, IN_TURN[1]];
         let in_turn = |kind: usize| {
             let alike = waiting().filter(|(_, it)| usize::from(it.is_spare()) == kind);
             let served = |it: &Waiting| self.served.get(&it.question.from.key);
             let (at, _) = alike.min_by_key(|(_, it)| (served(it), it.rank))?;
-            (self.since_turn[kind] + 1 >= IN_TURN[kind]).then_some((at, Some(kind)))
+            (self.since_turn[kind] + 1 >= periods[kind]).then_some((at, Some(kind)))
         };
-        let by_rank = || waiting().min_by_key(|(_, it)| it.rank).map(|(at, _)| (at, None));
+        let by_rank =
+            || waiting().min_by_key(|(_, it)| (!it.is_scarce, it.rank)).map(|(at, _)| (at, None));
         let (at, turn) = in_turn(1).or_else(|| in_turn(0)).or_else(by_rank)?;
         // The transport lets a holder's copy overtake the spares, so it does not wait for those.
         let is_spare = self.waiting[at].is_spare() && waiting().all(|(_, it)| it.is_spare());
@@ -114,6 +128,13 @@ impl Uplink {
             return None;
         }
         let request = self.waiting.remove(at);
+        if request.is_scarce {
+            // Each scarce chunk gets one more copy before any gets two.
+            let chunk = request.question.address;
+            self.waiting.iter_mut().for_each(|it| it.is_scarce &= it.question.address != chunk);
+            self.scarce_sent.push_front(chunk);
+            self.scarce_sent.truncate(SCARCE_REMEMBERED);
+        }
         let rate = self.limit.unwrap_or(USUAL_RATE).max(1);
         let takes = Duration::from_micros(u64::from(request.len) * 1_000_000 / rate);
         let (to, is_spare) = (request.question.from.key, request.is_spare());
@@ -156,19 +177,27 @@ mod tests {
     use crate::io::{Origin, RequestId};
 
     const MB: u32 = 1_000_000;
+    /// The source finds this need true.
+    const SCARCE: Rank = (Need::Urgent { copies: 2 }, None);
 
     fn ask(uplink: &mut Uplink, since: Time, asker: usize, rank: Rank) {
         let (id, key) = (RequestId(asker as u64), PublicKey([asker as u8; 32]));
         let (from, asks) = (Origin { key, ip: None }, RequestKind::Copy(rank.0, Vec::new()));
-        let question = Question { id, from, address: Address([0; 32]), asks };
-        assert!(uplink.push(Waiting { question, party: Party::Member(key), rank, len: MB, since }));
+        let question = Question {
+            id,
+            from,
+            address: Address::of_chunk(format!("{since:?}{asker}").as_bytes()),
+            asks,
+        };
+        let (party, is_scarce) = (Party::Member(key), rank == SCARCE);
+        assert!(uplink.push(Waiting { question, party, rank, is_scarce, len: MB, since }));
     }
 
     /// How many of 320 copies each gets, if the link carries one in so many `millis`. Each always has two
     /// requests open.
     fn contest(limit: Option<u64>, millis: u64, ranks: &[Rank]) -> Vec<u32> {
         let (mut uplink, mut got) = (Uplink::new(limit), vec![0; ranks.len()]);
-        let mut link = std::collections::VecDeque::new();
+        let mut link = VecDeque::new();
         let mut askers = Vec::from_iter((0..ranks.len()).flat_map(|asker| [asker; 2]));
         for step in 0..320 {
             let now = Time(Duration::from_millis(step * millis));
@@ -218,6 +247,14 @@ mod tests {
         let [last, fifth] = [1, 4].map(|copies| (Need::Urgent { copies }, None));
         let got = contest(Some(MB.into()), 1000, &[last, last, last, fifth, (Need::Spare, None)]);
         assert!((40..=80).contains(&got[3]) && got[4] == 20, "{got:?}");
+    }
+
+    #[test]
+    fn a_chunk_that_the_source_knows_to_be_scarce_goes_before_a_liars_and_shuts_nobody_out() {
+        let liar = (Need::Urgent { copies: 0 }, None);
+        let got =
+            contest(Some(MB.into()), 1000, &[SCARCE, SCARCE, SCARCE, liar, (Need::Spare, None)]);
+        assert!((10..=20).contains(&got[3]) && got[4] >= 19, "{got:?}");
     }
 
     #[test]

@@ -68,8 +68,20 @@ fn s26_a_storm_loses_nothing_evicts_nobody_and_moves_little_more_than_is_missing
 
 #[test]
 fn s26_last_copies_go_first_and_few_chunks_are_in_flight() {
+    last_copies_go_first(Setup::new(26)).unwrap();
+}
+
+#[test]
+#[ignore = "slow: .ci/run runs it"]
+fn last_copies_go_first_in_twenty_layouts() {
+    let tried = (20..).filter_map(|seed| last_copies_go_first(Setup::new(seed)));
+    assert_eq!(tried.take(20).count(), 20);
+}
+
+/// None if the layout has no survivor that suits.
+fn last_copies_go_first(setup: Setup) -> Option<()> {
     let storm = Storm { nodes: 40, chunks_each: 400, spares: 0, ..STORM };
-    let (mut world, chunks) = storm.world_of(first_layout(26));
+    let (mut world, chunks) = storm.world_of(setup);
     let (in_flight, most) = (Rc::new(RefCell::new(BTreeMap::<_, i32>::new())), 16);
     world.filter(move |e| {
         let mut in_flight = in_flight.borrow_mut();
@@ -92,13 +104,10 @@ fn s26_last_copies_go_first_and_few_chunks_are_in_flight() {
         chunks.iter().copied().filter(|chunk| fits(world.keepers(chunk))).collect()
     };
     let mut candidates = chunks.iter().map(|chunk| world.holders(chunk));
-    let (holders, last) = candidates
-        .find_map(|holders| {
-            let (last, lesser) = (short_of(&holders, 4), short_of(&holders, 3));
-            ((50..200).contains(&last.len()) && lesser.len() > last.len())
-                .then_some((holders, last))
-        })
-        .unwrap();
+    let (holders, last) = candidates.find_map(|holders| {
+        let (last, lesser) = (short_of(&holders, 4), short_of(&holders, 3));
+        ((50..200).contains(&last.len()) && lesser.len() > last.len()).then_some((holders, last))
+    })?;
     holders[..4].iter().for_each(|node| world.kill(*node));
 
     let sent = world.record(move |e| e.from == holders[4]);
@@ -109,26 +118,20 @@ fn s26_last_copies_go_first_and_few_chunks_are_in_flight() {
     sent.retain(|chunk| !last.contains(chunk));
     println!("{} of {all} went before the last copies", sent.len());
     assert!(sent.len() * 4 <= all);
+    Some(())
 }
 
 #[test]
 #[ignore = "slow: .ci/run runs it"]
 fn s26_after_thirty_crowded_deaths_few_fifth_copies_take_a_link_from_last_ones() {
-    assert_few_fifth_copies_are_early(first_layout);
+    (26..46).step_by(4).for_each(|first| assert_few_fifth_copies_are_early(first..first + 4));
 }
 
-/// Open: journal/protocol-6.md. One copy in four goes to the askers in turn, whatever they need.
-#[test]
-#[should_panic(expected = "too many are early")]
-fn few_fifth_copies_take_a_link_from_last_ones_in_other_layouts_too() {
-    assert_few_fifth_copies_are_early(Setup::new);
-}
-
-fn assert_few_fifth_copies_are_early(setup: fn(u32) -> Setup) {
+fn assert_few_fifth_copies_are_early(seeds: std::ops::Range<u32>) {
     let (mut last, mut early) = (0, 0);
-    for seed in 26..30 {
+    for seed in seeds {
         let storm = Storm { nodes: 80, spares: 0, ..STORM };
-        let (mut world, chunks) = storm.world_of(Setup { seed, ..setup(seed) });
+        let (mut world, chunks) = storm.world_of(Setup { seed, ..Setup::new(seed) });
         crowded_victims(&world, &chunks).into_iter().for_each(|node| world.kill(node));
         let left_with = |world: &World, copies| {
             Vec::from_iter(chunks.iter().copied().filter(|c| world.keepers(c).len() == copies))
@@ -502,8 +505,9 @@ fn an_adult_that_is_alone_in_its_half_gets_chunks_that_only_far_adults_have() {
 }
 
 /// A source goes by a chunk's real length, so small chunks with a weight never fill its window.
-/// Gives the time, and how long the busiest source's link has needed for its part.
-fn repair_full_chunks(setup: Setup, link: Bandwidth) -> (Duration, Duration) {
+/// Gives the time, and how long the busiest source's link has needed for its part. Last comes that time for a plan in
+/// which each copy is sent by the least busy of the survivors, which does not depend on what the nodes do.
+fn repair_full_chunks(setup: Setup, link: Bandwidth) -> (Duration, Duration, Duration) {
     let mut setup = setup.one_section(7);
     setup.params.spares = 6;
     let mut world = World::grown(setup, 40);
@@ -512,7 +516,19 @@ fn repair_full_chunks(setup: Setup, link: Bandwidth) -> (Duration, Duration) {
     let mut lost = adults(&world);
     lost.sort_by_key(|node| world.address(*node).distance(&chunks[0]));
     world.nodes().into_iter().for_each(|node| world.set_bandwidth(node, link));
+    let had = Vec::from_iter(chunks.iter().map(|chunk| world.keepers(chunk)));
     remove(&mut world, &lost[..9]);
+    let mut loads = BTreeMap::<HostId, u64>::new();
+    let mut owed = Vec::from_iter(chunks.iter().zip(had).map(|(chunk, mut had)| {
+        had.retain(|node| !lost[..9].contains(node));
+        (world.holders(chunk).iter().filter(|it| !had.contains(it)).count(), had)
+    }));
+    owed.sort_by_key(|(_, had)| had.len());
+    for had in owed.iter().flat_map(|(copies, had)| std::iter::repeat_n(had, *copies)) {
+        let idlest = *had.iter().min_by_key(|node| loads.get(node)).unwrap();
+        *loads.entry(idlest).or_default() += 1;
+    }
+    let even = loads.into_values().max().unwrap_or(0);
     let sent = world.record(|e| copied_chunk(e).is_some());
     let took = world.run_until("every holder has its chunks", World::REPAIR_TIME, |world| {
         let has = |chunk| world.holders(chunk).iter().all(|node| world.disk(*node).has(chunk));
@@ -521,18 +537,21 @@ fn repair_full_chunks(setup: Setup, link: Bandwidth) -> (Duration, Duration) {
     let sent = sent.take();
     let by = |node| sent.iter().filter(|e| e.from == node).count() as u64;
     let most = world.nodes().into_iter().map(by).max().unwrap();
-    (took, millis(most * (1000 << 20) / link.up))
+    let [needed, planned] = [most, even].map(|chunks| millis(chunks * (1000 << 20) / link.up));
+    println!("repair took {took:?}, its busiest link {needed:?}, and the plan {planned:?}");
+    (took, needed, planned)
 }
 
 /// Sources that send all that they are asked for at once keep the busiest link full. The addresses decide
 /// whether that takes 2 s or 40.
 #[test]
 fn the_order_at_a_source_does_not_slow_the_repair_of_full_chunks() {
-    let (took, _) = repair_full_chunks(first_layout(1), Bandwidth::HOME);
+    let (took, ..) = repair_full_chunks(first_layout(1), Bandwidth::HOME);
     assert!(took <= secs(15), "{took:?}");
-    for seed in 1..4 {
-        let (took, needed) = repair_full_chunks(Setup::new(seed), Bandwidth::HOME);
+    for seed in 1..6 {
+        let (took, needed, planned) = repair_full_chunks(Setup::new(seed), Bandwidth::HOME);
         assert!(took <= needed * 15 / 11, "{took:?}, where the link needs {needed:?}");
+        assert!(took <= planned * 11 / 10, "{took:?}, where the plan takes {planned:?}");
     }
 }
 
@@ -540,7 +559,7 @@ fn the_order_at_a_source_does_not_slow_the_repair_of_full_chunks() {
 #[test]
 fn the_order_at_a_source_does_not_slow_the_repair_on_links_of_320_mbit() {
     for setup in [first_layout(1), Setup::new(1)] {
-        let (took, _) = repair_full_chunks(setup, Bandwidth { up: 40_000_000, down: 40_000_000 });
+        let (took, ..) = repair_full_chunks(setup, Bandwidth { up: 40_000_000, down: 40_000_000 });
         assert!(took <= secs(4), "{took:?}");
     }
 }

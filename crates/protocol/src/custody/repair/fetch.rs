@@ -33,6 +33,12 @@ use crate::{Address, Params, Time};
 
 /// Transfers of one urgency from one source: one on the link, and one to cover the round trip.
 const WINDOW: usize = 2;
+/// A source keeps a second of copies on its link, and gives each free place to the most pressing request that waits.
+/// So that one does wait, a chunk with one copy or with two has this window instead. A wider one for two copies
+/// ties up requests that new copies could have served: see `journal/last-copies-first.md`.
+const SCARCE_WINDOWS: [usize; 2] = [6, 3];
+/// A liar can claim chunks that nobody else has. So only one in so many of all transfers may be beyond [`WINDOW`].
+const BEYOND_WINDOWS: usize = 3;
 /// Bytes on their way from the sources to the disk, and the fewest and most transfers.
 const IN_FLIGHT: (usize, usize, usize) = (12 << 20, 4, 16);
 /// A transfer is given up when it has taken this many times as long as is usual. That wastes its
@@ -575,8 +581,23 @@ impl Fetcher {
                     && !(group.spare && pressed.has(neighbour.flag))
             });
             let (source, neighbour) = sources.min_by_key(|(address, _)| load(address))?;
-            (load(source) < WINDOW).then(|| (group.clone(), *source, neighbour))
+            (load(source) < WINDOW || load(source) < self.wide_window(group, neighbours))
+                .then(|| (group.clone(), *source, neighbour))
         })
+    }
+
+    /// The window for `group` if that may be wider than usual now, and otherwise zero.
+    fn wide_window(&self, group: &Group, neighbours: &Neighbours) -> usize {
+        let window = usize::from(group.copies).checked_sub(1).and_then(|at| SCARCE_WINDOWS.get(at));
+        let Some(&window) = window.filter(|_| !group.spare && neighbours.is_adult()) else {
+            return 0;
+        };
+        let mut loads = BTreeMap::<Address, usize>::new();
+        for transfer in self.transfers.values().filter(|it| !it.group.spare) {
+            *loads.entry(transfer.source).or_default() += 1;
+        }
+        let beyond: usize = loads.values().map(|load| load.saturating_sub(WINDOW)).sum();
+        if beyond < self.max_transfers / BEYOND_WINDOWS { window } else { 0 }
     }
 
     pub fn callee(&self, id: CallId) -> Option<Address> {
