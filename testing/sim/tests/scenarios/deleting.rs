@@ -72,8 +72,7 @@ fn a_prover_cannot_foresee_which_kilobyte_it_is_asked_for() {
 
 #[test]
 fn a_leaver_needs_four_proofs_and_needs_them_again_if_a_prover_goes_first() {
-    assert_needs_four_proofs(first_layout(63), |_, _, _| {});
-    // In most layouts it is then waiting for a dropped proof, for up to a minute.
+    // It may be waiting for a dropped proof, for up to a minute.
     assert_needs_four_proofs(Setup::new(63), |world, leaver, prover| {
         let asks = world.record(move |e| {
             (e.from, e.to) == (leaver, prover)
@@ -81,6 +80,13 @@ fn a_leaver_needs_four_proofs_and_needs_them_again_if_a_prover_goes_first() {
         });
         world.step_until("it asks again", secs(65), |_| asks.count() > 0);
     });
+}
+
+/// Open: journal/leaving.md.
+#[test]
+#[should_panic(expected = "its chunk is safe")]
+fn a_leaver_has_its_proofs_within_30_s_once_a_mute_holder_answers() {
+    (63..75).for_each(|seed| assert_needs_four_proofs(Setup::new(seed), |_, _, _| {}));
 }
 
 /// `wait` gets the leaver and a mute prover, just before that one's proofs get through.

@@ -339,6 +339,39 @@ fn a_section_of_which_no_node_is_left_is_re_founded_and_found_by_everyone() {
 
 #[test]
 fn a_whole_section_that_returns_after_it_was_replaced_yields_and_brings_its_chunks() {
+    return_after_being_replaced();
+}
+
+/// Open: journal/bugs/deposed-elders-go-on.md.
+#[test]
+#[should_panic(expected = "they yield late")]
+fn a_whole_section_that_returns_after_it_was_replaced_yields_within_three_minutes() {
+    let took = return_after_being_replaced();
+    assert!(took <= World::REPAIR_TIME, "they yield late: {took:?}");
+}
+
+/// Open: the same.
+#[test]
+#[should_panic(expected = "the old elders yield")]
+fn old_elders_who_went_on_by_themselves_yield_although_the_new_ones_have_restarted() {
+    let mut world = one_section(3, 4, 13);
+    let (section, survivors) = (root(&world), adults(&world).split_off(2));
+    let rebels = Vec::from_iter(world.nodes().into_iter().filter(|n| !survivors.contains(n)));
+    world.partition(&rebels, Direction::Both);
+    await_removal(&mut world, &survivors);
+    let entry = approve(&mut world, &section, &survivors);
+    deliver(&mut world, entry, survivors[0]);
+    await_removal(&mut world, &rebels);
+    survivors.iter().for_each(|node| world.restart(*node));
+    // After a restart, a node asks its ticket's nodes ever more seldom.
+    world.run_for(secs(1200));
+    world.heal();
+    let are_back = |world: &World| rebels.iter().all(|node| world.is_member(*node));
+    world.run_until("the old elders yield", World::REPAIR_TIME, are_back);
+}
+
+/// Gives the time from the end of the cut until all are members again.
+fn return_after_being_replaced() -> std::time::Duration {
     let mut world = quarters(9);
     let (lost, client) = (world.sections()[3].clone(), world.add_client());
     let chunks = world.save(client, 40);
@@ -348,9 +381,10 @@ fn a_whole_section_that_returns_after_it_was_replaced_yields_and_brings_its_chun
     world.run_for(secs(300));
     world.heal();
     let are_back = |world: &World| away.iter().all(|node| world.is_member(*node));
-    world.run_until("they join again", secs(900), are_back);
+    let took = world.run_until("they join again", secs(900), are_back);
     assert_works(&mut world);
     read_all(&mut world, client, &chunks);
+    took
 }
 
 #[test]

@@ -40,8 +40,10 @@ fn repair_is_in_time_after_six_neighbours_have_gone_at_once() {
 #[test]
 #[should_panic(expected = "repair is late")]
 fn repair_is_in_time_after_eight_neighbours_have_gone_at_once() {
-    let took = lose_neighbours(first_layout(26), 8, 48, secs(420));
-    assert!(took <= World::REPAIR_TIME, "repair is late: {took:?}");
+    for seed in 26..32 {
+        let took = lose_neighbours(Setup::new(seed), 8, 48, secs(420));
+        assert!(took <= World::REPAIR_TIME, "repair is late: {took:?}");
+    }
 }
 
 /// A section with the default spares and chunks of 16 KiB, in which every uplink carries 10 KB/s.

@@ -556,6 +556,18 @@ fn lying_spares_do_not_let_a_leaver_go_before_it_has_sent_each_of_many_withdrawn
 
 /// Nobody lies. Two holders of a withdrawn chunk meet `fault`, and then a node of the other half leaves.
 fn assert_leaves_beside(fault: fn(&mut World, HostId, Address)) {
+    assert_leaves_beside_two(fault, false);
+}
+
+/// Open: journal/bugs/liars-keep-a-leaver.md.
+#[test]
+#[should_panic(expected = "it has left")]
+fn paused_holders_of_a_withdrawn_chunk_that_take_their_quorum_along_do_not_keep_a_leaver() {
+    assert_leaves_beside_two(|world, holder, _| world.pause(holder), true);
+}
+
+/// Two of the four elders stop their section, and can then never be removed.
+fn assert_leaves_beside_two(fault: fn(&mut World, HostId, Address), may_stop_section: bool) {
     for is_rotten in [false, true] {
         let (mut world, chunks, leaver, keepers) = with_withdrawn_strays(1);
         let chunk = chunks[0];
@@ -564,9 +576,9 @@ fn assert_leaves_beside(fault: fn(&mut World, HostId, Address)) {
             world.ask(leaver, custody::Request::Stamp { address: chunk }.into()).unwrap();
             assert!(world.disk(leaver).set_aside().any(|it| it.0 == chunk));
         }
-        // Two of the four elders would stop the section, and could then never be removed.
-        let leaves_a_quorum =
-            |other: &&HostId| !(world.is_elder(keepers[0]) && world.is_elder(**other));
+        let leaves_a_quorum = |other: &&HostId| {
+            may_stop_section || !(world.is_elder(keepers[0]) && world.is_elder(**other))
+        };
         let second = *keepers[1..5].iter().find(leaves_a_quorum).unwrap();
         [keepers[0], second].into_iter().for_each(|holder| fault(&mut world, holder, chunk));
         world.leave(leaver);
