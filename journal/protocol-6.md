@@ -46,8 +46,8 @@ One more entry at a network's start gives every seed other addresses. Eleven sce
 
 Four of those changes had made a test laxer for its old run. An [independent test](checks/0.6.0-protocol.md) has put each old run back beside the new ones, with its old limit.
 
-**The last two show a weakness that is older than the step, and that we have not mended.** Last copies go first less strictly than those tests claim. A source gives one copy in four to its askers in turn, as a need is only the asker's word, and the traces show that very pattern.
+**The last two show a weakness that is older than the step, and that we did not mend then.** Last copies go first less strictly than those tests claim. A source gives one copy in four to its askers in turn, as a need is only the asker's word, and the traces show that very pattern.
 In some layouts the others' share then grows further. By reading, that is when few nodes fetch the last copies: each has two requests out, and these wait behind a second of the link's backlog.
 The cures to try are a rarer turn, which gives liars more of a link, and a wider window for last copies. Either moves every scenario of repair.
 
-Both tests keep the runs for which their limits were chosen (`first_layout`), so they catch what they did. `few_fifth_copies_take_a_link_from_last_ones_in_other_layouts_too` is expected to fail.
+[Both cures were tried later](last-copies-first.md), and the tests now hold the shipped rules. [The others' outcomes](loosened.md) are recorded too.
