@@ -12,10 +12,11 @@
 
 **Cause.** Any failed store counted as a full disk, and paused all fetching for 30 s. Only a publisher's write led to a complaint about a holder.
 
-**Fix.** The node knows which files it has set aside, or failed to. A failed store over such a file is that file's fault. The chunk is passed over for 30 s, and then for twice as long each time, up to six hours.
+**Fix.** If a chunk does not get its name, the store tries to make an empty file in the same folder. If that works, the old file is at fault. The chunk is passed over for 30 s, and then for twice as long each time, up to six hours.
 Any other failure is the disk's. If that recurs after a pause, a holder complains of itself, and the elders test it as they test any holder that does not store. It becomes a newcomer, keeps its copies, and is promoted again once its disk works. That needed no new message.
 
-We first meant to count failures in a row. But sixteen bad files that are all a node lacks would then pass for a failing disk, and cost it its place.
+We first meant to count failures in a row. But sixteen bad files that are all a node lacks would then pass for a failing disk, and cost it its place. We then blamed the file whenever it had been set aside.
+An independent test showed that a failing disk with rotten files then never stepped down, and fetched nothing for minutes once it worked again.
 
 **Tests.** The scenarios of `failed_stores.rs`. The simulator's disk now has blocked files, and stores that fail although there is room. The finder's three scripts pass: no copy is deleted, only the sixteen chunks are short, and `audit` passes after 74 s in all.
 

@@ -181,6 +181,10 @@ pub enum DiskError {
     Full,
     #[error("the disk failed")]
     Failed,
+    #[error("the chunk's old file cannot be replaced, though the disk takes other files")]
+    Blocked,
+    #[error("the copy reads well, but cannot be synced")]
+    Unsynced,
 }
 
 /// How work on the disk ended. Work on chunks ends in any order.

@@ -30,6 +30,8 @@ pub(crate) const BAD: &str = ".bad";
 /// The extension of the files in `tmp` that a start deletes.
 pub(crate) const DRAFT: &str = "sectionstore-draft";
 const INDEX: &str = "index";
+/// An empty file that is in `chunks/` for a moment.
+const PROBE: &str = "sectionstore-probe";
 
 /// The bytes of chunks that the disk of `dir` could still take.
 pub fn free_bytes(dir: &Path) -> io::Result<u64> {
@@ -196,7 +198,10 @@ impl Chunks {
     fn name(&self, moves: &[(&Path, &Path)]) -> Vec<Result<(), DiskError>> {
         let before = self.syncs.failures.load(Ordering::SeqCst);
         let renamed = Vec::from_iter(moves.iter().map(|&(from, path)| {
-            (!path.exists(), files::begin_rename(from, path).map_err(fail(path)))
+            (
+                !path.exists(),
+                files::begin_rename(from, path).map_err(fail(path)).map_err(|it| self.blame(it)),
+            )
         }));
         let synced = match renamed.iter().any(|(_, result)| result.is_ok()) {
             true => self.syncs.sync_names(&self.dir, before).map_err(fail(&self.dir)),
@@ -211,6 +216,13 @@ impl Chunks {
             })
         };
         moves.iter().zip(renamed).map(end).collect()
+    }
+
+    /// A chunk has not got its name. If the folder takes another name, the fault lies in the old file that has that one.
+    fn blame(&self, error: DiskError) -> DiskError {
+        let probe = self.dir.join(PROBE);
+        let takes_names = || File::create(&probe).and_then(|_| files::remove(&probe)).is_ok();
+        if error == DiskError::Failed && takes_names() { DiskError::Blocked } else { error }
     }
 
     /// Puts a copy that has been set aside back in its place, if its bytes read well. That needs no
@@ -256,9 +268,14 @@ impl Chunks {
 
     /// The same for a receipt or a proof, which say that the copy outlasts a power cut. Another program may have put
     /// the file here at any time, and no date tells whether one has. So it is synced every time.
+    ///
+    /// After a failed sync the file reads as the disk has it. If it is still sound, it is kept, as it may be the last.
     pub fn get_durable(&self, address: Address) -> Result<Chunk, DiskError> {
         let (chunk, path) = (self.get(address)?, self.path(address));
-        files::sync_found(&path).map(|()| chunk).map_err(fail(&path))
+        match files::sync_found(&path).map_err(fail(&path)) {
+            Ok(()) => Ok(chunk),
+            Err(_) => self.get(address).and(Err(DiskError::Unsynced)),
+        }
     }
 
     /// Moves a chunk's file, if it is there, to those that have been set aside.

@@ -476,7 +476,7 @@ fn a_failure_of_the_disk_is_not_taken_for_a_missing_chunk_or_for_success() {
     assert_eq!(chunks.set_aside(address), Ok(()));
 
     fs::create_dir(&path).unwrap();
-    assert_eq!(chunks.put(address, &chunk), Err(DiskError::Failed));
+    assert_eq!(chunks.put(address, &chunk), Err(DiskError::Blocked));
     assert_eq!(chunks.delete(address), Err(DiskError::Failed));
     fs::remove_dir(&path).unwrap();
 

@@ -330,7 +330,7 @@ fn a_chunk_whose_name_is_blocked_fails_alone_in_its_group() {
     let blocked = Address::of_chunk(b"another record");
     fs::create_dir(disk.path().join(format!("node/chunks/{blocked}"))).unwrap();
     let results = store.chunks.put_each(&[(blocked, &chunk), (address, &chunk)]);
-    assert_eq!(results, [Err(DiskError::Failed), Ok(())]);
+    assert_eq!(results, [Err(DiskError::Blocked), Ok(())]);
     assert_eq!(cut_power(&disk).1.chunks.get(address), Ok(chunk));
 }
 
@@ -559,7 +559,8 @@ fn a_file_that_its_owner_has_put_back_survives_once_it_is_answered_for() {
 #[test]
 fn a_file_whose_sync_fails_is_not_answered_for() {
     let (_disk, store, address) = put_back(&Cast::new(Params::default()));
-    assert!(losing_sync(0, || store.chunks.get_durable(address)).unwrap().is_err());
+    let answer = losing_sync(0, || store.chunks.get_durable(address)).unwrap();
+    assert_eq!(answer.err(), Some(DiskError::Unsynced));
 }
 
 #[test]

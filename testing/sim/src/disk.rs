@@ -26,7 +26,7 @@ pub struct Disk {
     used_bytes: u64,
     /// A chunk that would pass this is refused, whatever the node believes its capacity to be.
     pub(crate) room_bytes: u64,
-    /// Whether every store fails, although there is room.
+    /// Whether every store and sync of a chunk fails, although there is room.
     pub(crate) fails_stores: bool,
     /// The chunks whose files can never be replaced.
     pub(crate) blocked: BTreeSet<Address>,
@@ -197,6 +197,9 @@ impl Disk {
                 return Ok(Done::Voucher(Box::new((**voucher).clone())));
             }
             DiskOp::Put { address, chunk } => self.put(address, chunk)?,
+            DiskOp::GetDurable(address) if self.fails_stores => {
+                return self.get(&address).and(Err(DiskError::Unsynced));
+            }
             DiskOp::Get(address) | DiskOp::GetDurable(address) | DiskOp::Scrub(address) => {
                 return self.get(&address).cloned().map(Done::Chunk);
             }
@@ -281,8 +284,10 @@ impl Disk {
     }
 
     fn put(&mut self, address: Address, chunk: Chunk) -> Result<(), DiskError> {
-        if self.fails_stores || self.blocked.contains(&address) {
+        if self.fails_stores {
             return Err(DiskError::Failed);
+        } else if self.blocked.contains(&address) {
+            return Err(DiskError::Blocked);
         }
         let bytes = footprint(chunk.bytes.len() as u32);
         // A file that is set aside and reads well is taken back, which needs no room.

@@ -56,7 +56,7 @@ use vouchers::Vouchers;
 
 use crate::chunk::{Chunk, footprint};
 use crate::crypto::Nonces;
-use crate::disk::{DiskResult, Done, VoucherId};
+use crate::disk::{DiskError, DiskResult, Done, VoucherId};
 use crate::history::{Generation, Intent, Join, Section};
 use crate::io::{CallId, CallResult, Context, DiskId, Origin, Part, RequestId, earliest};
 use crate::voucher::{MAX_VOUCHED, Voucher};
@@ -428,7 +428,7 @@ impl Custody {
         }
         match (&job.purpose, result) {
             // The copy that was here is damaged, and the writer has brought another.
-            (Purpose::Answer(question), Err(_))
+            (Purpose::Answer(question), Err(DiskError::Missing))
                 if matches!(
                     (&job.work, &question.asks),
                     (Work::Check, RequestKind::Receipt { chunk: Some(_), .. })

@@ -262,7 +262,9 @@ pub fn answer(cx: &mut Context, storage: &Storage, question: &Question, result: 
         (RequestKind::Read(_), Ok(Done::Free(_))) => Response::Refused(Refusal::TakesNoCopies),
         (_, Err(DiskError::Missing | DiskError::Corrupt)) => absent(cx, storage, question),
         (_, Err(DiskError::Full)) => Response::Refused(Refusal::Full),
-        (_, Err(DiskError::Failed)) => Response::Refused(Refusal::DiskFailed),
+        (_, Err(DiskError::Failed | DiskError::Blocked | DiskError::Unsynced)) => {
+            Response::Refused(Refusal::DiskFailed)
+        }
         (asks, Ok(done)) => panic!("the disk answered {asks:?} with {done:?}"),
     };
     cx.out.reply(question.id, response);

@@ -482,9 +482,7 @@ impl Storage {
                 }
             }
             (Work::Store(_), Err(DiskError::Full)) => self.stuck = true,
-            (Work::Store(_), Err(_)) if self.aside.lens.contains_key(&address) => {
-                self.aside.block(cx.now, address);
-            }
+            (Work::Store(_), Err(DiskError::Blocked)) => self.aside.block(cx.now, address),
             (Work::Store(_), Err(_)) => self.is_failing = true,
             (Work::Delete(_), Ok(_)) => {
                 self.stuck = false;
@@ -500,7 +498,8 @@ impl Storage {
             (Work::Measure, Ok(Done::Free(free))) => {
                 self.disk_has_room = *free >= footprint(cx.network.params().chunk_bytes() as u32);
             }
-            (Work::SetAside | Work::Measure | Work::Recall, _) | (_, Ok(_)) => {}
+            (Work::SetAside | Work::Measure | Work::Recall, _)
+            | (_, Ok(_) | Err(DiskError::Unsynced)) => {}
             (_, Err(error)) => {
                 self.give_up(cx.now, address, *error);
                 // Whoever has asked must hear that there is no copy here, so that a writer sends one.

@@ -2,7 +2,7 @@
 
 use sectionstore_protocol::Address;
 use sectionstore_protocol::disk::DiskOp;
-use sectionstore_protocol::wire::{Request, custody};
+use sectionstore_protocol::wire::{Refusal, Request, Response, custody};
 use sectionstore_sim::{HostId, World, secs};
 
 use crate::words::*;
@@ -101,4 +101,38 @@ fn a_receipt_or_a_proof_for_a_file_that_was_there_waits_for_its_sync() {
         world.step_until("it syncs the file", secs(1), |w| w.is_writing(node, sync));
         world.run_for(secs(1));
     }
+}
+
+#[test]
+fn a_copy_that_cannot_be_synced_gets_no_receipt_and_is_still_a_source() {
+    let mut world = one_section(0, 4, 13);
+    let (client, (address, chunk)) = (world.add_client(), world.new_chunk(64));
+    world.write(client, (address, chunk.clone())).unwrap();
+    world.run_for(secs(30));
+    let (node, nonce) = (world.holders(&address)[0], sectionstore_protocol::Hash([0; 32]));
+    world.fail_stores(node, true);
+    let proof = custody::Request::Prove { address, range: 0..1 }.into();
+    for request in [proof, Request::Write { address, nonce, chunk: Some(chunk) }] {
+        let response = world.ask(node, request).unwrap().response;
+        assert_eq!(response, Response::Refused(Refusal::DiskFailed));
+    }
+    for other in world.keepers(&address).into_iter().filter(|other| *other != node) {
+        world.damage(other, address);
+        world.ask(other, Request::Read { address, range: None }).unwrap();
+    }
+    assert_returns(&mut world, address);
+}
+
+#[test]
+fn rotten_files_are_replaced_soon_after_a_disk_that_has_long_failed_works_again() {
+    let (mut world, node, had) = stocked(0, 40);
+    world.fail_stores(node, true);
+    for &address in &had {
+        world.damage(node, address);
+        world.ask(node, Request::Read { address, range: None }).unwrap();
+    }
+    world.run_until("it has stepped down", secs(120), |w| !w.is_adult(node));
+    world.run_for(secs(120));
+    world.fail_stores(node, false);
+    world.run_until("it has all again", secs(330), |w| had.iter().all(|it| w.disk(node).has(it)));
 }

@@ -362,6 +362,9 @@ fn old_elders_who_went_on_by_themselves_yield_although_the_new_ones_have_restart
     let entry = approve(&mut world, &section, &survivors);
     deliver(&mut world, entry, survivors[0]);
     await_removal(&mut world, &rebels);
+    // While the re-founding is their last entry, a start finds the old elders in it.
+    let (gone, survivors) = survivors.split_last().unwrap();
+    remove(&mut world, &[*gone]);
     survivors.iter().for_each(|node| world.restart(*node));
     // After a restart, a node asks its ticket's nodes ever more seldom.
     world.run_for(secs(1200));
