@@ -6,8 +6,8 @@
 
 **Cause.** `node status` wanted a connection that the node had accepted. A node that has dialled all the others first never accepts one.
 
-**Fix.** The status has `has_answered_knock`. A node asks for its first knock after 5 s, and not after 60.
+**Fix.** The status has `has_answered_knock`. After a start, a node asks up to three members for a knock 5 s apart, and not 60.
 
 **Tests.** That test is unchanged. PORTRUNS `a_node_that_nobody_needs_to_dial_hears_from_a_knock_that_it_is_reachable` is new.
 
-**Cost.** One more small call after each start.
+**Cost.** Up to three more small calls after each start. A node behind a filter that admits only its section's members now always says that it is reachable. Before, that took a member's call.

@@ -32,6 +32,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 const FAILURES: u32 = 6;
 /// A member whose knocks get through is asked so often before the next, which may take a handshake.
 const ASKS_OF_ONE: usize = 10;
+/// After a start, so many are asked with the shorter pause until a knock gets through.
+const FIRST_MEMBERS: usize = 3;
 
 fn is_public(ip: IpAddr) -> bool {
     match ip.to_canonical() {
@@ -117,8 +119,8 @@ impl MembersKnocks {
         }
         let (knockers, errands) = (knockers(), errands.clone());
         let Some(next) = (self.turn / ASKS_OF_ONE).checked_rem(knockers.len()) else { return };
-        let is_in_doubt =
-            self.turn == 0 || self.failures.values().any(|failures| *failures < FAILURES);
+        let is_new = self.answered.is_none() && self.turn < FIRST_MEMBERS * ASKS_OF_ONE;
+        let is_in_doubt = is_new || self.failures.values().any(|failures| *failures < FAILURES);
         let (member, rest) =
             (knockers[next].clone(), if is_in_doubt { HURRIED_REST } else { REST });
         self.asking.spawn(async move {

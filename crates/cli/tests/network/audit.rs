@@ -429,10 +429,10 @@ fn a_list_keeps_the_checksums_of_what_is_taken_down_and_is_never_written_over() 
     wait_until("the withdrawal", || Ok(audit()?.contains("TAKEN DOWN")))?;
     shell.script("cmp sums whole >&2")?;
     // With a holder away, they are short as well.
-    network.kill(&network.nodes()?[4])?;
-    shell.script(
-        "sectionstore audit sample@2/box --sha256 sums | grep -q SHORT; cmp sums whole >&2",
-    )?;
+    let elders = network.settle()?.elders();
+    network.kill(network.nodes()?.iter().find(|it| !elders.contains(&it.address)).unwrap())?;
+    shell.script("! sectionstore audit sample@2/box --sha256 sums > report")?;
+    shell.script("grep -q SHORT report; cmp sums whole >&2")?;
     // A full disk would have destroyed a list that was written over.
     shell.script("cmp held earlier >&2").map(drop)
 }

@@ -68,7 +68,11 @@ impl Notes {
             matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
         };
         self.unwritten().contains(link)
-            || self.dir.iter().any(|dir| !dir.join(link.to_string()).metadata().is_err_and(is_gone))
+            || self
+                .dir
+                .iter()
+                .chain(&self.above)
+                .any(|dir| !dir.join(link.to_string()).metadata().is_err_and(is_gone))
     }
 
     /// The links that wait.

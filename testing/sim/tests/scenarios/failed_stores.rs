@@ -1,8 +1,8 @@
 //! Stores that fail although the disk has room: for one file, or for all.
 
-use sectionstore_protocol::Address;
 use sectionstore_protocol::disk::DiskOp;
 use sectionstore_protocol::wire::{Refusal, Request, Response, custody};
+use sectionstore_protocol::{Address, Prefix};
 use sectionstore_sim::{HostId, World, secs};
 
 use crate::words::*;
@@ -135,4 +135,22 @@ fn rotten_files_are_replaced_soon_after_a_disk_that_has_long_failed_works_again(
     world.run_for(secs(120));
     world.fail_stores(node, false);
     world.run_until("it has all again", secs(330), |w| had.iter().all(|it| w.disk(node).has(it)));
+}
+
+/// Open: journal/bugs/node-stays-above-a-small-capacity.md.
+#[test]
+#[should_panic(expected = "it stays above its capacity")]
+fn an_adult_gets_below_a_capacity_that_is_too_small_for_the_least_radius() {
+    const CAPACITY: u64 = 16_384;
+    let (mut world, ..) = stocked(0, 8000);
+    let near = |node: &HostId| {
+        let own = Prefix::of(&world.address(*node), 10);
+        world.disk(*node).files().filter(|(chunk, _)| own.covers(chunk)).count()
+    };
+    let node = world.nodes().into_iter().max_by_key(near).unwrap();
+    world.set_capacity(node, CAPACITY);
+    world.run_for(secs(600));
+    let used = world.disk(node).used_bytes();
+    assert!(used <= 8 * CAPACITY, "it keeps far more than the least radius takes: {used}");
+    assert!(used <= CAPACITY, "it stays above its capacity");
 }

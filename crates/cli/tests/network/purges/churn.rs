@@ -1,20 +1,17 @@
 //! The main job goes on through a takedown and its undo, while volunteers come and go.
 
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use sectionstore_lab::wait_for;
+use sectionstore_node::Status;
+use sectionstore_protocol::node::Standing;
 
 use super::Archive;
 use crate::start;
 
 /// A purge refuses after four have gone for good.
 const GONE_FOR_GOOD: usize = 3;
-/// Restarts follow each other so fast that a section may decide nothing if they hit most of its elders. Once a command
-/// has not succeeded for this long, they hit only one of the four until it does, which a section must bear.
-const STUCK: Duration = Duration::from_secs(60);
 
 #[test]
 #[ignore = "slow: .ci/run runs it"]
@@ -48,32 +45,29 @@ fn readers_get_every_other_record_while_one_is_purged_and_brought_back_under_chu
             .take_while(|_| !is_over.load(Ordering::Relaxed))
             .try_fold(0, |n, at| step(at).map(|()| n + 1))
     };
-    let command_began = Mutex::new(None::<Instant>);
     let churn = |round: usize| {
-        let mut nodes = network.nodes()?;
-        let began = *command_began.lock().unwrap();
-        if began.is_some_and(|it| it.elapsed() >= STUCK) {
-            let elders = network.settle()?.elders();
-            let first = nodes.iter().map(|it| it.address).find(|it| elders.contains(it));
-            nodes.retain(|it| !elders.contains(&it.address) || Some(it.address) == first);
-        }
-        let node = nodes.remove(round % 5);
+        let node = network.nodes()?.remove(round % 5);
         network.kill(&node)?;
         if round < GONE_FOR_GOOD {
             network.add(1)?;
             network.await_repair("the repair", || shell.run("audit"))?;
         } else {
-            network.restart(&[node])?;
+            network.restart(std::slice::from_ref(&node))?;
+            // Or else most of the elders could be starting at any moment, and no promise holds then.
+            wait_for("its vote", || {
+                let status = Status::read(&node.dir)?;
+                let is_back = matches!(status.standing, Standing::Adult | Standing::Elder);
+                ensure!(
+                    status.pid != node.pid as u32 && is_back && status.stall.is_none(),
+                    "{status:?}"
+                );
+                Ok(())
+            })?;
         }
         network.settle().map(drop)
     };
     // A command may refuse while a section changes, and is then run again.
-    let steward = |line| {
-        *command_began.lock().unwrap() = Some(Instant::now());
-        let result = wait_for(line, || archive.steward(line));
-        *command_began.lock().unwrap() = None;
-        result
-    };
+    let steward = |line| wait_for(line, || archive.steward(line));
     let takedown = || {
         steward("withdraw letters/box")?;
         steward("purge 1")?;
