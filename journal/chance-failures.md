@@ -135,3 +135,5 @@ So the day's changes were not the cause. The promises let a write fail while fau
 
 Now, once a command has not succeeded for 60 s, the restarts hit only one elder until it does. Our first form counted only attempts that had failed, but one attempt can wait for minutes.
 With all elders forced among the five, each command that got stuck succeeded within about 11 s of that switch. The new test passed six runs of six.
+
+An independent reading called that laxer, as the workload eased just when a command was stuck. In the form that it proposed, each restarted node votes before the next is killed, from the start, and the commands keep their limit.
