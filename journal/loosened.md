@@ -9,9 +9,9 @@ An outside reading of 0da80a8d listed the tests that had become laxer since 0.5.
 |---|---|
 | Both `s26_…` | [The product is mended](last-copies-first.md). They hold the shipped rules to the old limits, in twenty layouts. |
 | Eight neighbours | An expected failure under the shipped rules. It tries six layouts, and one is late. |
-| Fifty newcomers | The old limit of three halves is an expected failure under the shipped rules: one layout takes 1.52. The test of twice that, and of the mean, stays. |
+| Fifty newcomers | The old limit of three halves is an expected failure under the shipped rules: one layout takes 1.52. The test of twice that and of the mean stays, and so does the old run. |
 | The order at a source | Five layouts under the shipped rules may take a tenth longer than a plan that spreads the copies evenly over the survivors. That plan does not depend on what the nodes do. The old run stays too. |
-| Four proofs | The old limit is an expected failure under the shipped rules. The test that waits still holds the rule itself. |
+| Four proofs | The old limit is an expected failure under the shipped rules. The test that waits still holds the rule itself, and the old run stays. |
 | A starved restart | Under the shipped rules a rested section passes. One that has just been joined is an expected failure for its peers, and passes for its suspicions. |
 | Leaving beside faults | The case with two elders is back, as an expected failure. |
 

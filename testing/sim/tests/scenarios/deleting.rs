@@ -72,7 +72,8 @@ fn a_prover_cannot_foresee_which_kilobyte_it_is_asked_for() {
 
 #[test]
 fn a_leaver_needs_four_proofs_and_needs_them_again_if_a_prover_goes_first() {
-    // It may be waiting for a dropped proof, for up to a minute.
+    assert_needs_four_proofs(first_layout(63), |_, _, _| {});
+    // In most layouts it is then waiting for a dropped proof, for up to a minute.
     assert_needs_four_proofs(Setup::new(63), |world, leaver, prover| {
         let asks = world.record(move |e| {
             (e.from, e.to) == (leaver, prover)

@@ -78,6 +78,12 @@ fn fifty_newcomers_are_adults_within_three_halves_of_the_time_that_the_links_nee
     }
 }
 
+#[test]
+fn fifty_newcomers_keep_to_three_halves_in_the_first_layout() {
+    let ratio = promote_fifty(first_layout(1));
+    assert!(ratio < 1.5, "{ratio}");
+}
+
 /// They take seven quarters of it if they do not serve each other.
 #[test]
 #[ignore = "slow: .ci/run runs it"]
