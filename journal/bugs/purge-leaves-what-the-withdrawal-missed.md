@@ -6,6 +6,6 @@
 
 **Cause.** Nothing noted that a withdrawal's walk had stopped at a page.
 
-**Test.** The first three in `purges/missed.rs`
+**Test.** All but the last in `purges/missed.rs`. An independent test of the fix found two more ways, which are mended: a long scan under a box that is purged too, and a grant's work that is withdrawn while a record of it is purged.
 
 **Cost.** One more search in such a purge. Withdrawals of 0.6.0 all count as incomplete, so their purges may ask for them to be repeated.

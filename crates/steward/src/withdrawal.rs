@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use sectionstore_client::cover::{LineOutcome, TakedownLine, Target};
 use sectionstore_client::{Link, Root};
-use sectionstore_protocol::notice::Takedowns;
+use sectionstore_protocol::notice::{Takedown, Takedowns};
 use sectionstore_protocol::{Address, Notices, PublicKey};
 use serde::{Deserialize, Serialize};
 
@@ -53,8 +53,8 @@ pub struct Withdrawal {
     #[serde(default)]
     pub register: Option<Address>,
     /// The number of that register's newest version when this was last asked for. A grant that is not revoked lists
-    /// further records, and those spare like any other.
-    #[serde(default)]
+    /// further records, and those spare like any other. Releases up to 0.6.0 have not noted it.
+    #[serde(default = "all_versions")]
     pub listed_until: u64,
     /// The grants that have saved it, as a purge has found them. A later one could no longer tell.
     #[serde(default)]
@@ -66,7 +66,7 @@ pub struct Withdrawal {
     /// pages purged, nothing else shows that an undo needs these.
     #[serde(default)]
     pub relies_on: BTreeSet<Address>,
-    /// Whether a page under it was purged or could not be read when it was last asked for. Releases up to 0.6.0 have
+    /// Whether a chunk under it may have been purged, or a page could not be read, when it was last asked for. Releases up to 0.6.0 have
     /// not noted that.
     #[serde(default = "in_doubt")]
     pub may_have_more: bool,
@@ -79,6 +79,10 @@ pub struct Withdrawal {
     /// When it was last signed, until a purge has waited for it to be known. No rule goes by the time itself.
     #[serde(default)]
     pub signed_at: Option<SystemTime>,
+}
+
+fn all_versions() -> u64 {
+    u64::MAX
 }
 
 fn in_doubt() -> bool {
@@ -112,8 +116,12 @@ impl Withdrawal {
     ) {
         let is_lost = self.is_lost();
         self.withdrawn.retain(|chunk| is_lost || recorded.contains(chunk));
-        self.may_have_more = outcome.unread.is_some()
-            || outcome.covered.iter().any(|chunk| takedowns.is_purged(chunk));
+        // A purged chunk has no stamp, so any may be a grant's.
+        let is_purged = match self.written_by {
+            Some(_) => takedowns.all(Takedown::Purged).next().is_some(),
+            None => outcome.covered.iter().any(|chunk| takedowns.is_purged(chunk)),
+        };
+        self.may_have_more = outcome.unread.is_some() || is_purged;
     }
 
     /// Its grant, with the last version of that grant's register that it has taken down.
@@ -174,7 +182,7 @@ impl Withdrawal {
     /// Whether all of the `other` lies under it.
     pub fn contains(&self, other: &Self) -> bool {
         let has = |top| self.withdrawn.contains(top) || self.purged.contains(top);
-        matches!(&other.place, Some((.., Link::Folder(_)))) && other.top().iter().all(has)
+        !other.top().is_empty() && other.top().iter().all(has)
     }
 
     /// The version or the link in which its path begins.

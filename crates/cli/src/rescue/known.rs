@@ -62,6 +62,8 @@ pub struct Known {
     unproved: BTreeMap<Name, u64>,
     /// By the generations at which they began.
     terms: BTreeMap<(Generation, Prefix), Term>,
+    /// For each folder in turn, the section that its journal proves.
+    sections: Vec<Option<Prefix>>,
     /// The lists that no other folder has a later and whole one for.
     takedowns: Vec<(Notices, Takedowns)>,
     /// The journals that could not be read.
@@ -75,6 +77,7 @@ impl Known {
         for folder in folders {
             known.ensure_same_network(folder.network(), folder.dir())?;
             let journal = folder.recollect().map_err(|error| known.unread.push(error)).ok();
+            known.sections.push(journal.as_ref().and_then(|it| Some(it.proved.as_ref()?.prefix())));
             for recollection in journal.into_iter().chain(folder.takedowns()) {
                 let id = recollection.network.as_ref().map(Network::id);
                 known.ensure_same_network(id, folder.dir())?;
@@ -192,11 +195,20 @@ impl Known {
         rivals
     }
 
-    /// Whether so many journals of its section are here that `name` has no version which none of them knows.
-    fn is_settled(&self, name: &Name) -> bool {
-        let Some(address) = self.network.as_ref().map(|it| name.address(it)) else { return false };
-        let latest = self.terms.iter().rfind(|((_, prefix), _)| prefix.covers(&address));
+    /// Whether the journals would know of this `version`, had it been decided.
+    fn is_settled(&self, heap: &Heap, version: &Version) -> bool {
+        let Some(name) = self.network.as_ref().map(|it| version.name.address(it)) else {
+            return false;
+        };
+        let latest = self.terms.iter().rfind(|((_, prefix), _)| prefix.covers(&name));
+        let is_passed =
+            self.claims.get(&version.name).is_some_and(|it| it[0].0.number >= version.number);
+        // Otherwise they may all be backups from before it.
+        let is_beside_it = |(folder, section): (&Remains, &Option<Prefix>)| {
+            section.is_some_and(|it| it.covers(&name)) && folder.has(version.address())
+        };
         latest.is_some_and(|(_, term)| term.journals >= term.enough && !term.is_refounded)
+            && (is_passed || heap.folders.iter().zip(&self.sections).any(is_beside_it))
     }
 
     /// The folders of the output that can only have a version which was never published: its publisher has signed it, and
@@ -204,15 +216,15 @@ impl Known {
     pub fn unpublished(&self, heap: &Heap) -> BTreeSet<String> {
         let records = heap.chunks().filter(|(_, len)| *len as usize <= Version::MAX_BYTES);
         let versions = records.filter_map(|(address, _)| self.version(heap, address));
-        let mut folders = BTreeSet::new();
-        for Version { name, link, .. } in
-            versions.filter(|it| !it.name.is_register() && self.is_settled(&it.name))
-        {
+        let (mut settled, mut open) = (BTreeSet::new(), BTreeSet::new());
+        for version in versions.filter(|it| !it.name.is_register()) {
+            let Version { name, link, .. } = &version;
+            let folders = if self.is_settled(heap, &version) { &mut settled } else { &mut open };
             folders
-                .extend(sectionstore_client::unpack_links(&link).map(|(link, _)| link.to_string()));
-            folders.extend((!self.claims.contains_key(&name)).then(|| name.to_string()));
+                .extend(sectionstore_client::unpack_links(link).map(|(link, _)| link.to_string()));
+            folders.extend((!self.claims.contains_key(name)).then(|| name.to_string()));
         }
-        folders
+        &settled - &open
     }
 
     pub fn is_taken_down(&self, chunk: &Address) -> bool {

@@ -223,6 +223,9 @@ fn an_old_journal_hides_no_later_version_and_a_second_run_mixes_no_versions() ->
 fn a_version_that_was_never_published_may_lack_chunks_unless_too_few_journals_tell() -> Result<()> {
     let network = start("--nodes 5 --elders 4 --gateways 0");
     let (shell, nodes, dev) = (Shell::of(&network), network.dir().join("nodes"), network.dev()?);
+    shell.script(&format!(
+        "for it in 0 1 2 3 4; do mkdir old-$it; cp {nodes:?}/$it/journal.redb old-$it; done"
+    ))?;
     tokio::runtime::Runtime::new()?.block_on(async {
         let client = sectionstore_client::Client::connect(&dev.ticket.parse()?, None).await?;
         let (grant, name) = (dev.grant.parse::<sectionstore_client::Grant>()?, "sample".parse()?);
@@ -242,8 +245,12 @@ fn a_version_that_was_never_published_may_lack_chunks_unless_too_few_journals_te
     shell.script(&format!(
         "mkdir -p bare/chunks; for node in {nodes:?}/[0-4]; do cp -f $node/chunks/* bare/chunks; done"
     ))?;
-    let report = incomplete(&shell, &format!("bare {}/1 -o few", nodes.display()))?;
-    assert_eq!((paths(&report["missing"]).len(), &report["unfinished"]), (1, &json!([])));
+    for line in
+        [&format!("bare {}/1 -o few", nodes.display()), "bare old-0 old-1 old-2 old-3 old-4 -o old"]
+    {
+        let report = incomplete(&shell, line)?;
+        assert_eq!((paths(&report["missing"]).len(), &report["unfinished"]), (1, &json!([])));
+    }
     Ok(())
 }
 

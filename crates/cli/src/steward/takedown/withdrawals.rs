@@ -228,8 +228,14 @@ impl Withdrawals {
     pub fn lines_after(&self, undone: &[Withdrawal]) -> Vec<TakedownLine> {
         let line = |it: &Withdrawal| {
             let mut line = it.line(!it.is_open());
-            let within = undone.iter().filter(|other| it.is_open() && it.contains(other));
-            line.known.extend(within.flat_map(|other| other.withdrawn.difference(&it.withdrawn)));
+            for other in undone.iter().filter(|_| it.may_have_more) {
+                let is_within = it.contains(other);
+                let is_written = |chunk| {
+                    it.written_by.is_some_and(|by| self.first_savers.was_only_by(chunk, by))
+                };
+                let more = other.withdrawn.difference(&it.withdrawn);
+                line.known.extend(more.filter(|chunk| is_within || is_written(*chunk)));
+            }
             line
         };
         self.all.iter().map(line).collect()

@@ -73,6 +73,44 @@ fn a_box_that_is_given_back_lacks_a_folder_that_was_withdrawn_by_its_link_while_
 }
 
 #[test]
+fn a_long_scan_that_is_given_back_stays_down_under_its_purged_box() -> Result<()> {
+    let archive = Archive::new(&["letters"])?;
+    archive.scan("box/scan", 30_000)?;
+    archive.add("letters", "box")?;
+    let steps = ["withdraw letters/box/scan", "purge 1", "withdraw letters/box", "purge 2"];
+    for line in steps.into_iter().chain(["purge --undo 1"]) {
+        archive.steward(line)?;
+    }
+    assert!(archive.steward("withdraw --undo 1")?.contains("gives back 0 chunks"));
+    Ok(())
+}
+
+#[test]
+fn a_record_that_is_given_back_stays_down_under_the_withdrawal_of_its_grants_work() -> Result<()> {
+    for is_purged in [true, false] {
+        let archive = Archive::new(&["ada"])?;
+        archive.scan("box/scan", 3000)?;
+        let link = archive.shell.run("put box --grant ada.grant --listing-patience 360")?;
+        archive.network.await_repair("every copy", || archive.shell.run("audit"))?;
+        archive.steward(&format!("withdraw {link}"))?;
+        if is_purged {
+            archive.steward("purge 1")?;
+            archive.await_deletion(1)?;
+        }
+        archive.steward("withdraw --written-by ada.grant")?;
+        match is_purged {
+            true => archive.steward("purge --undo 1")?,
+            // As 0.6.0 has left it.
+            false => {
+                archive.shell.script("sed -i s/listed_until/unknown/g steward/withdrawals.json")?
+            }
+        };
+        assert!(archive.steward("withdraw --undo 1")?.contains("gives back 0 chunks"));
+    }
+    Ok(())
+}
+
+#[test]
 fn no_version_is_purged_before_its_changes_are_noted_for_s3() -> Result<()> {
     let archive = Archive::new(&["letters"])?;
     for folder in ["box", "more"] {
