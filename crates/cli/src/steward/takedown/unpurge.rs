@@ -58,8 +58,8 @@ pub async fn run(
         it.is_returning
             || !it.purged.is_empty() && withdrawals.copies.of(it.number).next().is_some()
     };
-    if let Some(Unvoided { chunks, purges, .. }) = &unvoided
-        && these.clone().any(|it| !it.withdrawn.is_disjoint(chunks))
+    if let Some(Unvoided { purges, .. }) = &unvoided
+        && these.clone().next().is_some()
         && !these.clone().any(has_undo)
     {
         return void(args, client, (steward, root), *purges, console).await;
