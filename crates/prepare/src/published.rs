@@ -53,8 +53,10 @@ pub struct Harm {
     pub volume: String,
     /// The forms that would stay, each with the file of its sheet that would change or go.
     pub outdated: BTreeMap<String, String>,
-    /// The scans and outputs that would stay, and be in no row any more.
+    /// The files that would stay, and be in no row any more.
     pub unlisted: BTreeSet<String>,
+    /// Whether its masters are kept elsewhere, so that a fetched copy cannot be prepared.
+    pub lacks_masters: bool,
 }
 
 /// One volume, before and after.
@@ -125,9 +127,30 @@ impl Edited<'_> {
             vouches: checked.is_some() || new_note != old_note,
             touched: within.collect(),
         };
-        let (outdated, unlisted) = (change.outdated(), change.unlisted());
+        let (mut outdated, unlisted) = (change.outdated(), change.unlisted());
+        // An output is still there after its row has been deleted.
+        let made =
+            old_note.iter().flat_map(|it| &it.made).filter(|it| old.sheets_of(it.0).is_empty());
+        for (form, source) in made.filter_map(|(form, all)| Some((form, &all.last()?.source))) {
+            let (None, Some(is_replaced)) = (change.fate(form), change.fate(source)) else {
+                continue;
+            };
+            let is_public = async |path: &str| {
+                let link = if_any(reader.resolve(before, &join(folder, path)).await)?;
+                Ok::<_, Error>(matches!(link, Some(Link::File(it)) if change.is_public(&it)))
+            };
+            if !change.is_vouched(form, source, is_replaced, false)
+                && is_public(form).await?
+                && (is_replaced || is_public(source).await?)
+            {
+                outdated.insert(form.clone(), source.clone());
+            }
+        }
+        let mut masters =
+            old.sheets.iter().filter(|it| it.image.as_ref().is_some_and(|it| !old.lacks(it)));
+        let lacks_masters = masters.any(|it| it.master.as_ref().is_some_and(|it| old.lacks(it)));
         let is_harmed = !outdated.is_empty() || !unlisted.is_empty();
-        Ok(is_harmed.then(|| Harm { volume: folder.into(), outdated, unlisted }))
+        Ok(is_harmed.then(|| Harm { volume: folder.into(), outdated, unlisted, lacks_masters }))
     }
 }
 
@@ -211,10 +234,17 @@ impl Change<'_> {
         }
         let old = self.old_note.and_then(|it| it.seen.get(source)).map(|it| &*it.hash);
         let is_as_noted = old.is_some() && old == note.seen.get(source).map(|it| &*it.hash);
-        match is_output(form) {
-            true => note.made.contains_key(form),
-            false => is_output(source) || is_moved || is_as_noted || note.has_replaced(source, old),
+        // A form may stay only as `--add` removes nothing, while the note has another, or none.
+        if is_output(form) {
+            let made = |note: &Note| Some(note.made.get(form)?.last()?.hash.clone());
+            return made(note)
+                .is_some_and(|it| self.old_note.and_then(made).is_none_or(|old| old == it));
         }
+        let was = self.old_note.and_then(|it| it.seen.get(form));
+        let is_noted =
+            note.seen.get(form).is_some_and(|it| was.is_none_or(|was| was.hash == it.hash));
+        (is_noted || !self.edit.adds || !self.stays(form))
+            && (is_output(source) || is_moved || is_as_noted || note.has_replaced(source, old))
     }
 
     fn unlisted(&self) -> BTreeSet<String> {
@@ -227,7 +257,7 @@ impl Change<'_> {
             self.new.is_some() && self.note.map_or(!self.edit.adds, knows)
         };
         let is_lost = |(role, path): &(Role, &str)| {
-            (matches!(role, Role::Image | Role::Master) || is_output(path))
+            (matches!(role, Role::Image | Role::Master) || is_output(path) || self.edit.adds)
                 && self.stays(path)
                 && is_dropped(path)
                 && !is_meant(path)

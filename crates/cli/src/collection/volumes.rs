@@ -71,11 +71,17 @@ impl Origin {
             return Ok(());
         }
         let Some(first) = harms.first() else { return Ok(()) };
-        let (what, first, program) = (words(first), place(first), program());
+        let (what, place, program) = (words(first), place(first), program());
+        let copy = match first.lacks_masters {
+            true => {
+                "In the folder DIR that has its masters, which a fetched copy would lack".to_owned()
+            }
+            false => format!("In a copy from `{program} get {place} -o DIR`"),
+        };
         bail!(
-            "not published, as a volume changes as a whole: {what}. In a copy from `{program} get {first} -o DIR`, \
-             run `{program} prepare DIR`, make the change, and run that again. Then `{program} put DIR --into \
-             {first}`, without --add. To replace the volume by another, `rm` it first"
+            "not published, as a volume changes as a whole: {what}. {copy}, run `{program} prepare DIR`, make the \
+             change, and run that again. Then `{program} put DIR --into {place}`, without --add, and with any \
+             --exclude as before. To replace the volume by another, `rm` it first"
         )
     }
 }

@@ -325,3 +325,32 @@ async fn no_failed_read_lets_an_edit_pass() {
     };
     fail_each_call(build, look, async |_| {}).await;
 }
+
+#[tokio::test]
+async fn an_addition_leaves_no_form_that_the_folder_has_lost_or_left_out() {
+    let memory = Memory::of("{1,2}.{tif,txt}");
+    memory.run();
+    let old = memory.all();
+    memory.set("1.tif", "redacted");
+    memory.take("1.txt");
+    assert_eq!(memory.run(), "");
+    let mut new = old.clone();
+    new.extend(memory.all().into_iter().filter(|it| !it.0.ends_with(".jpg")));
+    let found = harms([&old, &new], &check(&memory.all()).unwrap(), true).await;
+    let right = ["1.txt", "sheets.files/images/1.tif.jpg", "sheets.files/thumbnails/1.tif.jpg"];
+    assert_eq!(Vec::from_iter(found[0].outdated.keys()), right);
+}
+
+#[tokio::test]
+async fn a_scan_without_a_row_does_not_leave_its_picture_and_private_masters_are_noticed() {
+    let mut old = prepared("{1,2}.tif");
+    let table = Vec::from_iter(String::from_utf8_lossy(&old[TABLE]).lines().take(2)).join("\n");
+    old.insert(TABLE.into(), table.into());
+    old.remove("1.tif");
+    let mut new = old.clone();
+    new.remove("2.tif");
+    let found = harms([&old, &new], &Checked::default(), false).await;
+    assert!(
+        found[0].outdated.contains_key("sheets.files/images/2.tif.jpg") && found[0].lacks_masters
+    );
+}

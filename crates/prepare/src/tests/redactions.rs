@@ -154,12 +154,13 @@ fn a_pdf_that_mets_names_is_a_form_of_the_sheets_of_that_mets() {
 
 #[test]
 fn an_original_that_is_kept_beside_its_redaction_is_named_and_never_shown() {
-    for (copy, is_later) in
-        ["originals/2.tif", "2_orig.tif", "2 - Copy.tif"].into_iter().zip([false, true, false])
-    {
+    let copies = ["originals/2.tif", "2_orig.tif", "2 - Copy.tif", "2.tiff", "02.tif", "9.tif"];
+    let cases = copies.into_iter().flat_map(|it| [(it, "2.tif", false), (it, "2.tif", true)]);
+    for (copy, redacted, is_later) in cases.chain([("originals/2.tif", "2_redacted.tif", false)]) {
         let memory = Memory::of("{1,2,3}.tif");
         memory.run();
-        memory.set("2.tif", "redacted");
+        memory.take("2.tif");
+        memory.set(redacted, "redacted");
         if is_later {
             assert_eq!(memory.run(), "");
         }
@@ -194,4 +195,14 @@ fn the_volumes_pdf_is_named_when_the_table_goes_with_a_master() {
     let memory = prepared("{1,2,3}.tif");
     [TABLE, "2.tif"].iter().for_each(|it| _ = memory.take(it));
     assert_eq!(memory.run(), "all.pdf");
+}
+
+#[test]
+fn the_jpeg_of_a_named_master_is_named_once_that_is_redacted() {
+    let memory = Memory::of("{1,2}.{tif,jpg}");
+    memory.run();
+    memory.set("1.jpg", "brighter");
+    assert_eq!(memory.run(), "1.tif");
+    memory.set("1.tif", "redacted");
+    assert_eq!(memory.run(), "1.jpg");
 }

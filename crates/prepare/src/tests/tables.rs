@@ -139,3 +139,40 @@ fn a_page_that_a_spreadsheet_has_given_decimals_is_that_page() {
     memory.set(TABLE, format!("{HEADER},page in master\nB,,,book.tif,,two"));
     assert_eq!(memory.run(), TABLE);
 }
+
+#[test]
+fn equal_texts_stay_with_their_scans_and_swapped_ones_change_sheets() {
+    for (scans, texts, labels) in [
+        ("a|b|c|new", "one|two|three|", "L1 L2 L3 4"),
+        ("a|b|c", "three||one", "L1 L2 L3"),
+        ("new|a|b|c", "|one||three", "1 L1 L2 L3"),
+        ("a|new|b|c", "one|||three", "L1 2 L2 L3"),
+    ] {
+        let memory = Memory::default();
+        let lay_out = |scans: &str, texts: &str| {
+            for (n, (scan, text)) in (1..).zip(scans.split('|').zip(texts.split('|'))) {
+                memory.set(&format!("{n}.tif"), scan);
+                memory.set(&format!("{n}.txt"), text);
+            }
+        };
+        lay_out("a|b|c", "one||three");
+        labelled(&memory);
+        lay_out(scans, texts);
+        assert_eq!(memory.run(), "");
+        let right = (1..).zip(labels.split(' ')).map(|(n, it)| format!("{it}: {n}.tif {n}.txt"));
+        assert_eq!(memory.rows(""), Vec::from_iter(right), "{scans}, {texts}");
+    }
+}
+
+#[test]
+fn equal_scans_keep_their_order_in_a_renumbering() {
+    let memory = Memory::default();
+    let lay_out = |all: &str| {
+        (1..).zip(all.split('|')).for_each(|(n, it)| memory.set(&format!("{n}.tif"), it))
+    };
+    lay_out("a|blank|blank|b");
+    labelled(&memory);
+    lay_out("new|a|blank|blank|b");
+    assert_eq!(memory.run(), "");
+    assert_eq!(memory.rows("")[1..], [1, 2, 3, 4].map(|it| format!("L{it}: {}.tif", it + 1)));
+}

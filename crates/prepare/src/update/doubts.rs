@@ -51,15 +51,16 @@ impl Run<'_> {
                 now == scan || !files.contains(scan) || rows.is_none_or(|(a, b)| !a.is_disjoint(b))
             })
         };
+        let masters = HashSet::<_>::from_iter(old.iter().filter_map(|it| it.master.as_deref()));
         // After a renumbering, the names in the new rows are not those that the note has seen.
         let later = new.iter().copied().filter(|_| !self.moves.is_shuffled || old.is_empty());
         for Group { forms, scans } in self.groups(&Vec::from_iter(old.iter().chain(later)), wholes)
         {
             for (form, path) in forms.iter().filter_map(|it| Some((*it, same.get(*it)?))) {
-                // To redact a doubted form is an answer, and no new reason.
+                // To redact a doubted form is an answer, and no new reason, unless the others are made from it.
                 let is_a_reason = |it: &&&str| {
                     seen.contains_key(**it)
-                        && !self.note.doubts.contains_key(**it)
+                        && (masters.contains(**it) || !self.note.doubts.contains_key(**it))
                         && !is_with(it, path)
                 };
                 if let Some(scan) = scans.iter().find(is_a_reason) {

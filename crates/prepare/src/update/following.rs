@@ -11,7 +11,7 @@ use sectionstore_client::sheets::TABLE;
 
 use super::Run;
 use super::outputs::path_of;
-use crate::moves::match_pages;
+use crate::moves::{is_a_scan, match_pages};
 use crate::names::Kind;
 use crate::note::{self, Asked, Entry, NOTE};
 use crate::rows::{Course, Known, Rows, pages};
@@ -106,10 +106,13 @@ impl Run<'_> {
                 };
                 places = found;
             }
-            course.lead(path, self.moves.heir(path), places);
+            // Texts that change places among scans that stay have been on the wrong sheets.
+            let stays = !self.moves.scans_are_shuffled && !is_a_scan(path);
+            let new = self.volume.files.get(path).filter(|_| stays).or(self.moves.heir(path));
+            course.lead(path, new, places);
         }
-        let moved = self.moves.moved().filter(|it| named.contains(&**it.0));
-        if let Some((old, new)) = moved.min().filter(|_| self.moves.is_shuffled) {
+        let moved = self.moves.moved().filter(|it| named.contains(&**it.0) && is_a_scan(it.0));
+        if let Some((old, new)) = moved.min().filter(|_| self.moves.scans_are_shuffled) {
             let text = format!("keeps each row with its scan, so that of {old:?} now has {new:?}");
             self.watcher.remark(Remark::notice(TABLE, text));
         }
