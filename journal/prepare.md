@@ -12,7 +12,7 @@ Readers could not see a TIFF, and pages guessed which text belonged to which sca
 | question | chosen | rejected, and why |
 |---|---|---|
 | Where do outputs go? | `sheets.files/`, under their sources' whole names | Beside the masters they would break a bag, and a lost note would turn them into scans. In their own folder, a file that the note lacks is a failure. |
-| Is the note saved? | Yes, and it has no times, so the same files give the same link | Kept only on the staff's machine, it would not reach whoever fetches the volume to redact it. |
+| Is the note saved? | Yes, and it has no times, so the same files and changes give the same link | Kept only on the staff's machine, it would not reach whoever fetches the volume to redact it. |
 | How is a change seen? | By hash. The time of change and the inode spare the reading, where the disk has them | Size and time of modification: `cp -p` keeps both. |
 | What if it is killed? | An entry is synced before its file gets its name. Drafts lie in a folder that `put` refuses | Nameless drafts exist only on Linux, and would not stop `put` from saving outdated files. |
 | What if staff forget to run it? | `put` compares the sources' hashes | A line in the guide. |

@@ -408,3 +408,16 @@ async fn a_transcript_has_the_chosen_words_in_their_reading_order_and_a_recordin
         assert_eq!(site.paths(&top, words).await, ["2.xml"], "{words}");
     }
 }
+
+/// S3 sends one file at a time, so no version can be refused as the commands refuse it.
+#[tokio::test]
+#[should_panic(expected = "the page shows the old picture")]
+async fn a_master_that_is_replaced_alone_leaves_no_picture_on_its_page() {
+    let table = format!("{HEADER}1,sheets.files/images/1.tif.jpg,,1.tif,,");
+    let files =
+        with(with(Files::new(), "sheets.csv", table), "sheets.files/images/1.tif.jpg", "old");
+    let (site, _) = archive(&with(files.clone(), "1.tif", "II*\0old")).await;
+    let top = site.rolls(&site.folder(&with(files, "1.tif", "II*\0redacted")).await);
+    let page = page(&site, &format!("{top}1.tif?view")).await;
+    assert!(!page.contains("1.tif.jpg"), "the page shows the old picture");
+}
