@@ -1,6 +1,6 @@
 # A redaction missed some forms
 
-Fixed.
+Fixed. An original that 0da80a8d has already made a sheet's master stays so, as nothing records what it is.
 
 **Found by** an independent test that followed the guides, at 0da80a8d.
 
@@ -12,4 +12,4 @@ Fixed.
 
 **Cost.** A new scan with a replaced one's very bytes needs `--keep-named` once. So does a JPEG that was redacted in an earlier run than its master.
 
-**Tests.** The last five in `prepare::tests::redactions`.
+**Tests.** The last six in `prepare::tests::redactions`.

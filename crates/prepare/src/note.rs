@@ -28,6 +28,8 @@ pub enum Entry {
     /// kill cannot leave half of a renumbering.
     Next(String, BTreeMap<String, Seen>),
     Asked(Asked),
+    /// Release 0.6.0 has passed over some forms, so in a note without this, one that is not seen need not be new.
+    SeesAll,
 }
 
 /// The hashes of a table and of the files whose rows a run could not match.
@@ -72,6 +74,7 @@ pub struct Note {
     pub doubts: BTreeMap<String, Doubt>,
     pub former: BTreeSet<(String, String)>,
     pub asked: Option<Asked>,
+    pub sees_all: bool,
     next: Vec<(String, BTreeMap<String, Seen>)>,
 }
 
@@ -88,6 +91,7 @@ impl Note {
                 Entry::Doubted(path, doubt) => _ = note.doubts.insert(path, doubt),
                 Entry::Former(name, hash) => _ = note.former.insert((name, hash)),
                 Entry::Next(table, seen) => note.next.push((table, seen)),
+                Entry::SeesAll => note.sees_all = true,
                 Entry::Asked(asked) => note.asked = Some(asked),
             }
         }

@@ -72,16 +72,17 @@ impl Origin {
         }
         let Some(first) = harms.first() else { return Ok(()) };
         let (what, place, program) = (words(first), place(first), program());
-        let copy = match first.lacks_masters {
-            true => {
-                "In the folder DIR that has its masters, which a fetched copy would lack".to_owned()
-            }
-            false => format!("In a copy from `{program} get {place} -o DIR`"),
+        let way = match first.lacks_masters {
+            true => "Its masters are not published, so a fetched copy will not do. Make the change in the folder that \
+                     has them, and `prepare` and `put` that as before"
+                .to_owned(),
+            false => format!(
+                "In a copy from `{program} get {place} -o DIR`, run `{program} prepare DIR`, make the change, and \
+                 run that again. Then `{program} put DIR --into {place}`, without --add"
+            ),
         };
         bail!(
-            "not published, as a volume changes as a whole: {what}. {copy}, run `{program} prepare DIR`, make the \
-             change, and run that again. Then `{program} put DIR --into {place}`, without --add, and with any \
-             --exclude as before. To replace the volume by another, `rm` it first"
+            "not published, as a volume changes as a whole: {what}. {way}. To replace the volume by another, `rm` it first"
         )
     }
 }

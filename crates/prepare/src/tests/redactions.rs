@@ -2,6 +2,7 @@
 
 use super::layouts::mets;
 use super::{Memory, TABLE};
+use crate::note::NOTE;
 
 fn prepared(paths: &str) -> Memory {
     let memory = Memory::of(paths);
@@ -205,4 +206,18 @@ fn the_jpeg_of_a_named_master_is_named_once_that_is_redacted() {
     assert_eq!(memory.run(), "1.tif");
     memory.set("1.tif", "redacted");
     assert_eq!(memory.run(), "1.jpg");
+}
+
+#[test]
+fn a_text_that_an_earlier_release_has_passed_over_is_named_but_a_new_one_is_not() {
+    for (is_earlier, named) in [(true, "Volltext/1.txt"), (false, "")] {
+        let memory = Memory::of("tif/{1,2}.tif");
+        memory.run();
+        if is_earlier {
+            memory.set(NOTE, memory.text(NOTE).replace("\"sees_all\"", ""));
+        }
+        memory.set("Volltext/1.txt", "names");
+        memory.set("tif/1.tif", "redacted");
+        assert_eq!([memory.run(), memory.run()], [named; 2]);
+    }
 }

@@ -87,7 +87,11 @@ fn labelled(memory: &Memory) {
 #[test]
 fn a_master_that_is_saved_with_few_of_its_pages_costs_no_row() {
     let whole = Vec::from_iter((1..=40).map(|it| it.to_string())).join("|");
-    for (short, cause) in [("black", "had 40 pages and has 1"), ("1|3|4", "would lose 37 rows")] {
+    for (short, cause) in [
+        ("black", "had 40 pages and has 1"),
+        ("x|y", "had 40 pages and has 2"),
+        ("1|3|4", "would lose 37 rows"),
+    ] {
         let memory = Memory::default();
         memory.set("book.tif", &whole);
         labelled(&memory);
@@ -95,6 +99,13 @@ fn a_master_that_is_saved_with_few_of_its_pages_costs_no_row() {
         memory.set("book.tif", short);
         for _ in 0..2 {
             assert!(memory.try_run().unwrap()[TABLE].contains(cause));
+        }
+        let outputs = memory.all().into_iter().filter(|it| it.0.ends_with(".jpg"));
+        for (path, bytes) in outputs {
+            assert!(
+                short.split('|').any(|it| bytes == format!("Image {it}").as_bytes()),
+                "{path} is outdated"
+            );
         }
         memory.set("book.tif", &whole);
         assert_eq!((memory.run(), memory.text(TABLE)), (String::new(), table));

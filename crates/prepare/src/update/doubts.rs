@@ -9,6 +9,7 @@ use std::io;
 use sectionstore_client::sheets::{Role, Sheet};
 
 use super::Run;
+use crate::moves::is_a_scan;
 use crate::names::{Kind, Words, split, stem};
 use crate::note::{self, Doubt, Entry, NOTE};
 
@@ -66,6 +67,20 @@ impl Run<'_> {
                 if let Some(scan) = scans.iter().find(is_a_reason) {
                     let doubt = || Doubt { hash: seen[form].hash.clone(), scan: scan.to_string() };
                     doubts.entry(path).or_insert_with(doubt);
+                }
+            }
+        }
+        let is_unseen =
+            |it: &&str| !self.note.sees_all && !seen.contains_key(*it) && !is_a_scan(it);
+        for sheet in new {
+            let mut scans = sheet.forms().filter(|it| matches!(it.0, Role::Image | Role::Master));
+            let Some((_, scan)) = scans.find(|it| self.moves.replaced.contains(it.1)) else {
+                continue;
+            };
+            let forms = sheet.forms().map(|it| it.1).filter(is_unseen);
+            for (path, hash) in forms.filter_map(|it| self.hashes.get_key_value(it)) {
+                if !(self.keeps_named && self.note.doubts.contains_key(path)) {
+                    doubts.insert(path, Doubt { hash: hash.clone(), scan: scan.into() });
                 }
             }
         }

@@ -295,7 +295,13 @@ impl Run<'_> {
         }
         let former =
             Vec::from_iter(self.note.former.union(&gone).filter(|_| !seen.is_empty()).map(entry));
-        Ok(seen.into_iter().map(|(path, it)| Entry::Seen(path, it)).chain(former).collect())
+        let mark = (!seen.is_empty()).then_some(Entry::SeesAll);
+        Ok(seen
+            .into_iter()
+            .map(|(path, it)| Entry::Seen(path, it))
+            .chain(former)
+            .chain(mark)
+            .collect())
     }
 
     /// Gives the entry of `About.txt`, if it is ours.
