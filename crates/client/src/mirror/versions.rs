@@ -71,8 +71,8 @@ impl Versions {
                     let (record, time) = (history.records[&number], history.times[&number]);
                     self.read.insert(number, Version { record, link, time });
                 }
-                _ if self.read.contains_key(&number) => {}
                 Some(Err(cause)) if number == head.number => return Err(cause),
+                _ if self.read.contains_key(&number) => {}
                 Some(Err(cause)) => unread.push((number, cause)),
                 None => {
                     let why = "only a later version that cannot be read leads to it";
