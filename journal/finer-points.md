@@ -25,7 +25,7 @@ From [docs/deny-list.md](../docs/deny-list.md).
 
 **What a denial covers**
 
-- The record's own link is denied at once, and the files within a folder when the command ends.
+- The record's own link is denied at once, and a folder's files and earlier states when the command ends.
 
 **A record that is withdrawn already**
 

@@ -93,7 +93,9 @@ impl Import {
             note(format_args!("The old lines are kept in {:?}.", keep_copy(&self.old)?));
         }
         let replaced = if is_in_place { &text } else { "" };
-        Denials::change_in_place_of(replaced, file, |list| enter(list, &mut findings))?;
+        Denials::change_in_place_of(replaced, file, |list| {
+            enter(list, &mut findings, |it| it.denial.clone())
+        })?;
         if !findings.is_empty() {
             note(
                 "From now on, records are denied and not paths. New bytes at a denied path are served \

@@ -118,22 +118,22 @@ impl Add {
     async fn run(self, console: Console) -> Result<()> {
         let (file, search) = (&self.file.path, &self.search);
         let list = Denials::read(file).map_err(explain)?;
-        let write = |findings: &mut [Finding]| {
+        let write = |findings: &mut [Finding], denial: fn(&Finding) -> Denial| {
             if findings.iter().all(|it| it.denial.targets.is_empty()) {
                 return Ok(());
             }
-            Denials::change(file, |list| enter(list, findings)).map_err(explain)
+            Denials::change(file, |list| enter(list, findings, denial)).map_err(explain)
         };
         let work = async |client: &Client| {
             let resolver = search.resolver(client).await?;
             let mut findings = find(client, &resolver, self.records.clone()).await?;
             findings.iter_mut().for_each(|it| it.denial.note.clone_from(&self.note));
             // The search of a large archive takes long, and the record itself must not wait for it.
-            write(&mut findings)?;
+            write(&mut findings, Finding::interim)?;
             let sheets =
                 Sheets::bring((resolver.reader(), self.forms), &mut findings, client).await;
             search.finish(client, &resolver, &mut findings, &list).await?;
-            write(&mut findings)?;
+            write(&mut findings, |it| it.denial.clone())?;
             Ok((findings, sheets))
         };
         let (findings, sheets) = search.access()?.run(work).await?;
@@ -241,11 +241,13 @@ impl Search {
     }
 }
 
-/// Adds the `findings` that deny anything to `list`, and tells them their numbers.
-fn enter(list: &mut Denials, findings: &mut [Finding]) {
-    let denials = findings.iter_mut().map(|it| &mut it.denial);
-    for denial in denials.filter(|it| !it.targets.is_empty() || !it.chunks.is_empty()) {
-        denial.number = list.add(denial.clone()).number;
+/// Adds the `denial` of each of the `findings` that denies anything to `list`, and tells them their numbers.
+fn enter(list: &mut Denials, findings: &mut [Finding], denial: fn(&Finding) -> Denial) {
+    for finding in findings {
+        let denial = denial(finding);
+        if !denial.targets.is_empty() || !denial.chunks.is_empty() {
+            finding.denial.number = list.add(denial).number;
+        }
     }
 }
 

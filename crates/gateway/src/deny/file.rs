@@ -183,10 +183,6 @@ impl Denials {
             let has = |it| new.targets.contains(it) || spared.contains(it);
             new.is_complete && old.targets.iter().all(has)
         };
-        // A command enters its targets before it knows that it repeats a complete denial.
-        if !spared.is_empty() && self.all.iter().any(|old| old.is_complete && is_repeat(old)) {
-            self.all.retain(|old| old.is_complete || old.record != new.record || !finishes(old));
-        }
         let Some(at) = self.all.iter().position(is_repeat) else {
             self.last_number += 1;
             self.all.push(Denial { number: self.last_number, ..new });

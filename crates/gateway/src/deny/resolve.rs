@@ -59,8 +59,17 @@ pub struct Finding {
     later_states: Vec<(String, Link)>,
     /// Its name, and the newest version from which its targets come.
     newest: Option<(String, Result<Link, Error>)>,
-    /// What its path leads to in the last version that has it.
+    /// What its path leads to in the last version in which that is not empty.
     last_states: Vec<Link>,
+}
+
+impl Finding {
+    /// What can be denied before the search. A folder's earlier state may turn out to have only spared files.
+    pub fn interim(&self) -> Denial {
+        let mut denial = self.denial.clone();
+        denial.targets.retain(|it| matches!(it, Link::File(_)) || self.last_states.contains(it));
+        denial
+    }
 }
 
 /// What spares the files and chunks that it reaches.
@@ -183,8 +192,10 @@ impl Resolver {
         while let Some((start, top, twins)) = found.next().await {
             let is_found = twins.iter().any(|it| it.1.is_ok());
             finding.found_in.extend(top.filter(|_| is_found).map(|top| (start.clone(), top)));
-            if is_found {
-                finding.last_states = twins.iter().filter_map(|it| it.1.clone().ok()).collect();
+            let states = twins.iter().filter_map(|it| it.1.clone().ok());
+            let states = Vec::from_iter(states.filter(|it| !is_empty(it)));
+            if !states.is_empty() {
+                finding.last_states = states;
             }
             for (_, target) in twins {
                 match target {
@@ -275,7 +286,7 @@ impl Resolver {
         }
     }
 
-    /// Takes the folders out that have no denied file. If no target has one, the record itself stays denied.
+    /// Takes the folders out that have no denied file. The record's last state stays, as the operator has named it.
     async fn spare_folders(&self, finding: &mut Finding) {
         let Finding { record, denial, spared, last_states, problems, .. } = finding;
         let folders = denial.all_links().filter(|it| !spared.is_empty() || it.bytes() == 0);
@@ -301,11 +312,7 @@ impl Resolver {
         if !problems.is_empty() {
             return;
         }
-        if denial.targets.is_subset(&harmless) {
-            let is_known = last_states.iter().any(|it| denial.targets.contains(it));
-            harmless
-                .retain(|it| !denial.targets.contains(it) || is_known && !last_states.contains(it));
-        }
+        harmless.retain(|it| !last_states.contains(it));
         for folder in harmless {
             denial.chunks.remove(&folder.top()[0]);
             denial.links.remove(&folder);

@@ -400,7 +400,7 @@ async fn a_state_of_a_denied_folder_that_has_only_spared_files_closes_no_later_b
     for _ in 0..2 {
         let mut findings = [resolver.find("box/b".parse().unwrap(), Some(head)).await];
         let before = list.clone();
-        list.add(findings[0].denial.clone());
+        assert_eq!(list.add(findings[0].interim()).targets, [site.link("b").await].into());
         resolver.finish(&mut findings, &before, &sparing).await;
         list.add(findings[0].denial.clone());
         assert!(list.all().len() == 1 && list.all()[0].is_complete);
@@ -413,6 +413,17 @@ async fn a_state_of_a_denied_folder_that_has_only_spared_files_closes_no_later_b
     // A folder that is named stays denied, although all its files are spared.
     site.deny(&["box/c"]).await;
     assert_eq!(site.statuses("/c/box@5/", ["c/", "b/scan"]).await, [451, 200]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_folder_that_has_come_to_have_only_spared_files_is_denied_as_it_is_now() {
+    let site = site_of_box().await;
+    let files = [("a/scan", "scan"), ("b/scan", "scan"), ("b/other", "other"), ("a/note", "note")];
+    for count in [4, 3] {
+        site.publish("box", &site.folder(&files[..count]).await);
+    }
+    site.deny(&["box/a"]).await;
+    assert_eq!(site.statuses("/c/box@2/", ["a/", "a/scan", "b/scan"]).await, [451, 451, 200]);
 }
 
 #[tokio::test(start_paused = true)]
