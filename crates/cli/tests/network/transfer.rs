@@ -278,7 +278,9 @@ fn what_get_and_the_map_call_done_is_synced() -> Result<()> {
     shell.script("grep 'sync(.*/page>' calls; grep 'fadvise.*/page>' calls")?;
     shell.write("new/copy/in/page", "an older scan");
     shell.run("put new/copy/in/page")?;
-    get("")?;
+    shell.script(&format!(
+        "strace -fy -o calls -e trace=fchmod sectionstore get {link}/in/page -o new/copy/in/page"
+    ))?;
     shell.script("grep 'fchmod(.*/page>' calls").map(drop)
 }
 

@@ -13,6 +13,7 @@
 pub(crate) mod half_file;
 mod names;
 mod others;
+mod past;
 #[cfg(test)]
 mod tests;
 
@@ -26,7 +27,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use futures_util::{TryFutureExt, TryStreamExt, stream};
 use sectionstore_os::FileExt;
-use sectionstore_os::names::to_disk;
+use sectionstore_os::names::{from_disk, to_disk};
+use sectionstore_protocol::names::Head;
 use sectionstore_protocol::{Address, Hash};
 use tokio::sync::OnceCell;
 use tokio_util::task::TaskTracker;
@@ -37,6 +39,7 @@ use self::half_file::{
 };
 use self::names::RequiredPaths;
 pub(crate) use self::names::ignores_case;
+use self::past::Past;
 use crate::error::blocking;
 use crate::file::Span;
 use crate::folder::{MAX_NESTING, Page, Run};
@@ -60,7 +63,7 @@ pub(crate) type LeftOut = BTreeMap<PathBuf, Error>;
 /// Whose run it is.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Purpose {
-    /// It keeps half files if something is left out that a later run might fetch, and replaces only what the network has.
+    /// It keeps half files if something is left out that a later run might fetch, and replaces no file that may be edited.
     Get,
     /// It keeps half files too. Its target is its own.
     Mirror,
@@ -80,8 +83,8 @@ impl Reader {
     /// Fetches `link`, so that `target` is that file or folder. Run it again to resume. It fails at once
     /// if another is fetching to the same target, where the system can lock one. Once it succeeds, a power cut undoes nothing.
     ///
-    /// A file appears under its name only when it is whole, and then replaces another file of that name
-    /// only if the network has all of that one's bytes, as it has an earlier version's. What else a folder holds is left alone, but for the half files of earlier runs. Nothing is written through a symbolic
+    /// A file appears under its name only when it is whole, and replaces no other within a folder: see
+    /// [`Self::get_over_versions`]. A file that is the target itself is replaced if the network has all of its bytes. What else a folder holds is left alone, but for the half files of earlier runs. Nothing is written through a symbolic
     /// link within a target folder, nor over anything but a plain file. It fails on a disk that
     /// takes two of the names for one, as those do that ignore case, and writes only one of them. On Windows, the names that it
     /// forbids are [escaped](sectionstore_os::names). What the target has under another [spelling] of a name
@@ -100,7 +103,29 @@ impl Reader {
         target: &Path,
         progress: impl Fn(TransferProgress) + Send + Sync,
     ) -> Result<(), Error> {
-        let mut left_out = self.get_most(link, target, Purpose::Get, progress).await?;
+        self.get_all(link, None, target, progress).await
+    }
+
+    /// The same for the `link` at `path` in one of the versions up to `head`. It also replaces the files that one of
+    /// those versions has had at the same path, if the network has all of their bytes.
+    pub async fn get_over_versions(
+        &self,
+        link: &Link,
+        (head, path): (Head, &str),
+        target: &Path,
+        progress: impl Fn(TransferProgress) + Send + Sync,
+    ) -> Result<(), Error> {
+        self.get_all(link, Some(&Past::new(head, path)), target, progress).await
+    }
+
+    async fn get_all(
+        &self,
+        link: &Link,
+        past: Option<&Past<'_>>,
+        target: &Path,
+        progress: impl Fn(TransferProgress) + Send + Sync,
+    ) -> Result<(), Error> {
+        let mut left_out = self.get_most(link, target, (Purpose::Get, past), progress).await?;
         if left_out.is_empty() || matches!(link, Link::File(_)) {
             left_out.pop_first().map_or(Ok(()), |(_, cause)| Err(cause))
         } else if left_out.values().all(is_takedown) {
@@ -115,7 +140,7 @@ impl Reader {
         &self,
         link: &Link,
         target: &Path,
-        purpose: Purpose,
+        (purpose, past): (Purpose, Option<&Past<'_>>),
         progress: impl Fn(TransferProgress) + Send + Sync,
     ) -> Result<LeftOut, Error> {
         let target = &std::path::absolute(target).map_err(Error::at(target))?;
@@ -125,7 +150,7 @@ impl Reader {
             let advice = "this names a folder, and the link a file: give the file's own path";
             return Err(Error::at(target)(io::Error::new(ErrorKind::IsADirectory, advice)));
         }
-        let get = Get { purpose, ..Get::new(self, (link, target), link.bytes(), &progress) };
+        let get = Get { purpose, past, ..Get::new(self, (link, target), link.bytes(), &progress) };
         // A link that leads nowhere should leave nothing behind.
         if let Link::Folder(folder) = link {
             self.page(&Run::whole(*folder)).await?;
@@ -175,6 +200,13 @@ impl Reader {
         })
         .await
     }
+}
+
+fn kept(path: &Path, why: &str) -> Error {
+    let why = format!(
+        "this has other bytes, {why}, so it is kept: move or delete it, or choose another target"
+    );
+    Error::at(path)(io::Error::new(ErrorKind::AlreadyExists, why))
 }
 
 fn is_takedown(cause: &Error) -> bool {
@@ -251,6 +283,7 @@ pub(crate) struct Get<'a> {
     meter: ProgressCounter<'a>,
     names: Mutex<RequiredPaths>,
     purpose: Purpose,
+    past: Option<&'a Past<'a>>,
     left_out: Mutex<LeftOut>,
     failed_jobs: AtomicU64,
     /// The half files that were there before, or are left out. Those that this run does not finish are removed.
@@ -276,6 +309,7 @@ impl<'a> Get<'a> {
             meter: ProgressCounter::new(bytes, progress),
             names: Mutex::new(RequiredPaths::new(target)),
             purpose: Purpose::Mirror,
+            past: None,
             left_out: Mutex::default(),
             failed_jobs: AtomicU64::new(0),
             leftovers: Mutex::default(),
@@ -455,19 +489,21 @@ impl<'a> Get<'a> {
             let (before, mut found) = (Before::at(&at)?, Vec::new());
             let is_alike = before.bytes() == Some(wanted.bytes);
             let is_read = before.bytes().is_some() && (is_alike || spares);
-            let whole = is_read && {
-                let is_durable = reads_as_on_disk(&File::open(&at).map_err(Error::at(&at))?);
-                scan::link_of(&at, shape, |chunk| found.push(chunk))? == wanted && is_durable
-            };
-            Ok((whole, before, found))
+            if !is_read {
+                return Ok((false, before, None, found));
+            }
+            let is_durable = reads_as_on_disk(&File::open(&at).map_err(Error::at(&at))?);
+            let local = scan::link_of(&at, shape, |chunk| found.push(chunk))?;
+            Ok((local == wanted && is_durable, before, Some(local), found))
         });
-        let (is_whole, before, found) = examined.await?;
+        let (is_whole, before, local, found) = examined.await?;
         drop(room);
         if is_whole {
             self.ensure_public(&found).await?;
             self.meter.advance(link.bytes);
             return Ok(());
-        } else if spares {
+        } else if let Some(local) = local.filter(|it| spares && *it != link) {
+            self.ensure_unedited(&path, local).await?;
             self.ensure_stored(&path, found).await?;
         }
         let others = those_for(&path, &self.leftovers());
@@ -513,6 +549,22 @@ impl<'a> Get<'a> {
         Ok(())
     }
 
+    /// Fails unless the user has named the file at `path` itself, or a version has had its bytes there.
+    async fn ensure_unedited(&self, path: &Path, local: FileLink) -> Result<(), Error> {
+        let names = path.strip_prefix(self.target).unwrap_or(path).iter();
+        let within =
+            Vec::from_iter(names.map(|it| from_disk(it.to_string_lossy().into()))).join("/");
+        let why = match self.past {
+            _ if path == self.target => return Ok(()),
+            Some(past) if past.has_had(self.reader, &within, &Link::File(local)).await? => {
+                return Ok(());
+            }
+            Some(_) => "which no version has had there",
+            None => "which may be an edit",
+        };
+        Err(kept(path, why))
+    }
+
     /// Fails unless the network has these `chunks` of the file at `path`, which may be somebody's only copy.
     async fn ensure_stored(&self, path: &Path, chunks: Vec<Address>) -> Result<(), Error> {
         let probe = |chunk| self.reader.source.read(chunk, Some(0..1), 0).map_ok(drop);
@@ -528,10 +580,9 @@ impl<'a> Get<'a> {
         };
         probed.await.map_err(|cause| match cause.unread() {
             Unread::Unknown => cause,
-            Unread::TakenDown | Unread::Flawed | Unread::Absent | Unread::Missing(_) => {
-                let why = "this has other bytes, of which the network gives no copy, so it is kept: \
-                           move or delete it, or choose another target";
-                Error::at(path)(io::Error::new(ErrorKind::AlreadyExists, why))
+            Unread::TakenDown => kept(path, "which have been taken down"),
+            Unread::Flawed | Unread::Absent | Unread::Missing(_) => {
+                kept(path, "of which the network gives no copy")
             }
         })
     }

@@ -488,7 +488,7 @@ impl Writer<'_> {
             let before = std::mem::replace(&mut *lock(&done), progress.done_bytes);
             (self.report)(Event::Advanced(progress.done_bytes.saturating_sub(before)));
         };
-        let left_out = match reader.get_most(link, path, purpose, advance).await {
+        let left_out = match reader.get_most(link, path, (purpose, None), advance).await {
             Err(error @ (Error::TakenDown(_) | Error::Unavailable(_))) => {
                 [(top.clone(), error)].into()
             }

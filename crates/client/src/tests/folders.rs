@@ -364,12 +364,16 @@ async fn a_get_of_a_later_version_goes_on_with_the_half_file_and_keeps_the_old_f
     let (reader, path) = (memory.reader().with_window(MIB), to.path().join("film"));
     sectionstore_os::create_private_file(&path).unwrap();
     memory.state().unavailable.insert(link.top()[3]);
-    reader.get(&memory.save_folder([entry("film", &link)]), to.path(), |_| {}).await.unwrap_err();
+    let empty = memory.save_folder([entry("film", &Link::File(save(&memory, b"").await))]);
+    let (first, whole) =
+        (memory.save_version("films", None, &empty), memory.save_folder([entry("film", &link)]));
+    let past = (memory.save_version("films", Some(&first), &whole).head(), "");
+    reader.get_over_versions(&whole, past, to.path(), |_| {}).await.unwrap_err();
     let halves = crate::get::half_file::half_files(to.path()).unwrap();
     assert!(sectionstore_os::is_private(&halves[0]).unwrap(), "a kill could leave it open");
     memory.state().unavailable = link.top()[..3].iter().copied().collect();
     let later = memory.save_folder([entry("film", &link), entry("new", &memory.save_folder([]))]);
-    reader.get(&later, to.path(), |_| {}).await.unwrap();
+    reader.get_over_versions(&later, past, to.path(), |_| {}).await.unwrap();
     assert!(contents(to.path()) == [("film".into(), Some(film)), ("new".into(), None)].into());
     assert!(sectionstore_os::is_private(&path).unwrap());
 

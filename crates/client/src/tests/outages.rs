@@ -208,7 +208,7 @@ async fn a_second_get_of_a_file_touches_nothing_until_the_first_has_ended() {
 async fn a_second_get_into_a_folder_is_refused_until_the_first_has_ended() {
     let ((memory, link, reader, from), to, other) =
         (book().await, tempdir().unwrap(), tempdir().unwrap());
-    fs::write(other.path().join("000"), "another page").unwrap();
+    fs::write(other.path().join("another"), "another page").unwrap();
     let other = memory.publisher().put(other.path(), |_| {}).await.unwrap();
     memory.state().unavailable.insert(page(7));
     let second = async {

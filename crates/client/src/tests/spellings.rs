@@ -81,9 +81,12 @@ async fn a_fetch_over_an_earlier_copy_makes_no_twin_and_keeps_stored_ones() {
     let [old, new] = [b"old", b"new"].map(async |bytes| Link::File(save(&memory, bytes).await));
     let (old, new) = (old.await, new.await);
     let (old, new) = (of(&memory, &[(MAC, &old)]), of(&memory, &[(TYPED, &new)]));
+    let mut version = None;
     for entries in [&[(MAC, &old)][..], &[(TYPED, &new)], &[(MAC, &old), (TYPED, &new)]] {
         let root = of(&memory, entries);
-        memory.reader().get(&root, copy.path(), |_| {}).await.unwrap();
+        let next = memory.save_version("maps", version.as_ref(), &root);
+        let head = version.insert(next).head();
+        memory.reader().get_over_versions(&root, (head, ""), copy.path(), |_| {}).await.unwrap();
         assert_eq!(memory.publisher().put(copy.path(), |_| {}).await.unwrap(), root);
     }
 }

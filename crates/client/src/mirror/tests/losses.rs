@@ -122,6 +122,7 @@ async fn a_lower_limit_takes_no_version_away() {
 
 #[tokio::test]
 async fn a_file_that_is_withdrawn_during_a_run_leaves_every_path() {
+    let mut races = 0;
     for call in 0..32 {
         let (mut archive, start) = (Archive::new(), "x".repeat(1024));
         let chunk = archive.put("letter", &format!("{start} a letter")).await.top()[0];
@@ -130,11 +131,13 @@ async fn a_file_that_is_withdrawn_during_a_run_leaves_every_path() {
         let calls = archive.memory.state().calls;
         let withdraw = Mishap::Change(Box::new(move |state| _ = state.taken_down.insert(chunk)));
         archive.memory.state().mishap = Some((calls + call, withdraw));
-        archive.run(PLAIN).await;
+        let (summary, _) = archive.run(PLAIN).await;
+        races += u32::from(summary.placed > 0 && summary.withdrawn > 0);
         archive.memory.state().taken_down.insert(chunk);
         archive.run(PLAIN).await;
         assert_eq!(archive.keys(), [""; 0]);
     }
+    assert!(races > 0, "no withdrawal has come between the two fetches");
 }
 
 #[tokio::test]

@@ -267,7 +267,7 @@ impl Model {
 #[tokio::test]
 async fn no_edits_withdrawals_outages_and_kills_lose_a_file_or_leave_a_wrong_one() {
     let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
-    let (first, seeds) = (number("MIRROR_SEED", 0), number("MIRROR_SEEDS", 24));
+    let (first, seeds) = (number("MIRROR_SEED", 0), number("MIRROR_SEEDS", 48));
     let run = async |seed| {
         let (rng, archive) = (Rng::with_seed(seed), Archive::new());
         let (states, held, lost, named, answered) = Default::default();
