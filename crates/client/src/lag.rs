@@ -98,6 +98,7 @@ impl Gauge {
             if self.lateness >= LATE { waited().max(late).min(MOST) } else { Duration::ZERO };
         let halvings = (LOOK_EVERY + late).div_duration_f64(HALF_LIFE);
         let lag = seen.max(self.lag.get().mul_f64(0.5_f64.powf(halvings)));
+        tracing::debug!(?late, ?seen, ?lag, "the client has looked how far it is behind");
         self.lag.0.store(lag.as_millis() as u64, Relaxed);
     }
 }

@@ -15,7 +15,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, tim
 
 use crate::client::entropy;
 use crate::hedge::first_answers;
-use crate::{Client, Error, Publisher};
+use crate::{ChunkSource, Client, Error, Publisher};
 
 /// So many adults are asked for their notices, and so many answers are waited for.
 const ASKED: (usize, usize) = (4, 2);
@@ -60,7 +60,7 @@ impl Client {
             self.pull_notices(key).await.filter(|_| counts).map(|_| key)
         };
         let asks = Vec::from_iter(adults.into_iter().map(|(_, key)| pull(key)));
-        let sources = first_answers(asks, ASKED).await;
+        let sources = first_answers(asks, ASKED, || self.lag()).await;
         match sources.is_empty() {
             true if must_serve => Err(Error::UnknownTakedowns),
             true => Err(Error::Lookup(LookupError::NoAnswer)),
@@ -84,7 +84,8 @@ impl Client {
     /// Asks for a chunk that nobody has, which costs `node` no work on its disk.
     async fn serves_readers(&self, node: PublicKey, address: Address) -> bool {
         let request = Request::Read { address, range: Some(0..1) };
-        let reply = self.call(node, Call { known: Default::default(), request }, TIMEOUT).await;
+        let call = Call { known: Default::default(), request };
+        let reply = self.call(node, call, TIMEOUT + self.lag()).await;
         reply.is_ok_and(|reply| {
             !matches!(reply.response, Response::Refused(Refusal::Busy | Refusal::Starting))
         })
@@ -106,7 +107,7 @@ impl Client {
     /// What `source` gives for `ours`, unchecked.
     async fn swap_with(&self, source: PublicKey, ours: Swap) -> Option<Notices> {
         let call = Call { known: Default::default(), request: Request::Notices(ours.into()) };
-        let reply = self.call(source, call, TIMEOUT).await.ok()?;
+        let reply = self.call(source, call, TIMEOUT + self.lag()).await.ok()?;
         let Response::Notices(theirs) = reply.response else { return None };
         Some(theirs.gives)
     }

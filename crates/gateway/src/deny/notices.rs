@@ -99,8 +99,10 @@ impl DenyList {
 
     async fn ask(&self, client: &Client) -> Result<(), Error> {
         let (steady, wall) = (Instant::now(), SystemTime::now());
+        // While the gateway is behind, a late answer is better than none.
+        let limit = if client.lag() < BEHIND { ANSWER_WITHIN } else { GOOD_FOR - ASK_EVERY };
         let is_answered =
-            matches!(timeout(ANSWER_WITHIN, client.fetch_current_notices()).await, Ok(Ok(())));
+            matches!(timeout(limit, client.fetch_current_notices()).await, Ok(Ok(())));
         let has_lists = client.notices().await?.has_takedown_lists();
         self.set_takedowns(client.takedowns().await?);
         let heard = &mut self.denied_mut().heard;
