@@ -89,6 +89,7 @@ pub async fn serve(
         None => None,
     };
     let shared = Shared::new(Arc::new(client.clone()), client.clone(), &config);
+    shared.names.start_from(&client.map().await?);
     let router = routes::router(&shared, uploader, config.collection.clone());
     let router = s3::add(router, &shared, &client, &config)?;
     // Before the first request, as the cache on disk may have what has been withdrawn since the last run.

@@ -79,6 +79,8 @@ pub(crate) struct Names {
 #[derive(Default)]
 struct NamesState {
     seen: HashMap<Name, LastSeen>,
+    /// The newest number of each name in the map that the gateway has started from.
+    saved: HashMap<Name, u64>,
     confirmed: HashMap<Prefix, FreshNames>,
     asked: BTreeMap<Address, Instant>,
 }
@@ -149,6 +151,13 @@ impl Names {
         }
     }
 
+    /// Takes the `map` that the client has loaded, before it has learnt anything more.
+    pub fn start_from(&self, map: &Map) {
+        let sections = map.anchors().values().filter_map(|anchor| anchor.last_seen.as_ref());
+        let heads = sections.flat_map(|section| section.collections());
+        self.state().saved = heads.map(|(name, head)| (name.clone(), head.number)).collect();
+    }
+
     /// Gives the collection's link, once that is known, and tells when any name has moved.
     pub fn watch(&self) -> watch::Receiver<Option<Link>> {
         self.moved.subscribe()
@@ -183,8 +192,15 @@ impl Names {
             Root::Link(link) => return Ok(at(link, None)),
             Root::Name(name, number) => (name, *number),
         };
-        let (latest, is_current) =
-            self.reaching_within(name, number.unwrap_or(1), FIND_WITHIN).await?;
+        let reached = self.reaching_within(name, number.unwrap_or(1), FIND_WITHIN).await;
+        let (latest, is_current) = match (reached, number) {
+            (Err(Error::MapNotSaved), Some(number))
+                if self.state().saved.get(name) >= Some(&number) =>
+            {
+                (Box::pin(self.unsaved(name, number)).await?, false)
+            }
+            (reached, _) => reached?,
+        };
         let version = match number {
             Some(number) => self.before(&latest, number).await?,
             None if is_current => latest,
@@ -196,6 +212,14 @@ impl Names {
             None => return Ok(Start::Unconfirmed(Reference::new(latest.root(), &asked.path))),
         };
         Ok(at(&version.link().clone(), Some(version)))
+    }
+
+    /// The newest version that the client's map has, which is not saved. It only leads to the earlier `number`, which is.
+    async fn unsaved(&self, name: &Name, number: u64) -> Result<CollectionVersion, Error> {
+        let (map, address) = (self.client.map().await?, name.address(self.client.network()));
+        let head = map.section(&address).and_then(|section| section.names.get(name));
+        let head = head.filter(|head| head.number > number).ok_or(Error::MapNotSaved)?;
+        self.reader.version(head.record).await
     }
 
     /// The last version that has been seen, if that is at least `number`, and whether it is current.

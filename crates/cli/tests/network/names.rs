@@ -556,6 +556,22 @@ fn a_gateway_that_cannot_save_a_new_version_serves_neither_it_nor_the_last() -> 
 }
 
 #[test]
+fn a_gateway_that_starts_on_a_full_disk_serves_the_versions_that_it_had_saved() -> Result<()> {
+    let (_network, shell, map) = gateway_with_a_page()?;
+    shell.script(&format!("mkdir full; cp {} full", map.display()))?;
+    shell.write("page", "second");
+    shell.run("put page --into maps --grant maps --no-wait")?;
+    // No file may grow, not even root's. So its log is a pipe.
+    let line = "trap '' XFSZ; exec > >(cat) 2>&1; ulimit -f 0
+        exec sectionstore gateway --listen 127.0.0.1:0 --map-dir full --cache-mib 0";
+    let gateway = shell.start(shell.bash(line), "log");
+    let url = gateway.says("http://")?;
+    let get = |path: &str| shell.script(&format!("curl -s {url}{path}"));
+    wait_until("the refusal", || Ok(get("/c/maps@2/page")?.contains("cannot save")))?;
+    wait_until("the first version", || Ok(get("/c/maps@1/page")? == "first"))
+}
+
+#[test]
 fn a_gateway_whose_disk_hangs_ends_on_a_signal() -> Result<()> {
     let (network, shell, map) = gateway_with_a_page()?;
     // A named pipe that nobody writes to hangs as such a disk does.
