@@ -1,6 +1,7 @@
 # A gateway that was short of processor time stops for minutes
 
 **Mended in a model, and not confirmed at full size.** A model reproduces it, and [the mend](#the-mend) cures it there. The large run has not been repeated.
+A client now also [does less while it lags](../gateway-shortages.md), which ends the widening of points 3 and 4 below, and stops a starved gateway from blaming the volunteers' links.
 No byte was wrong, and nothing was lost. [Three of thirty gateways](../25000-homes.md#a-gateway-stops-for-minutes) answered only 503 for one to seven minutes among 25,000 homes.
 
 `a_client_finds_sections_again_once_its_driver_is_no_longer_starved` failed before the mend. "As released" below means before it.

@@ -577,6 +577,10 @@ fn a_gateway_whose_disk_hangs_ends_on_a_signal() -> Result<()> {
     // A named pipe that nobody writes to hangs as such a disk does.
     let (pipe, map) = (network.dir().join("pipe"), map.display());
     shell.script(&format!("mkfifo {0}; mv {0} {map}", pipe.display()))?;
+    shell.write("page", "second");
+    shell.run("put page --into maps --grant maps --no-wait")?;
+    // A save hangs by then, unless one that was under way has replaced the pipe.
+    wait_until("the new version", || Ok(fetch(&network, &shell, "/c/maps/page")?.1 != "first"))?;
     let pid = network.dev()?.gateways[0].pid;
     shell.script(&format!("kill {pid}"))?;
     // Its parent may not have waited for it yet.
