@@ -18,4 +18,6 @@ Comparisons that run side by side now hold 7,812 differences each, where each co
 
 **Tests.** `s3/tests/clocks.rs`. [Its results](../dates.md) include what is still open.
 
-**Cost.** COST A bucket is closed while an earlier `put`'s pages are out of reach, if the gateway has not compared them yet. After a start, a gateway also reads the rows of each folder that `rm` or `mv` has taken away.
+**Cost.** We listed a bucket of about 1,470 keys that the last release had made, with a withdrawal, a moved and a removed folder, and a slow clock. It had the same times as before. A new gateway's first listing took 200 to 220 ms of processor time, against 180 to 220 ms, and later ones 59 to 64 ms, against 55 to 61. That is three runs each, of development builds on a busy machine, and not in turn. A small `put` took 0.15 to 0.18 s, against 0.14 to 0.15 s for the last release's own build.
+
+A bucket is closed while an earlier `put`'s pages are out of reach, if the gateway has not compared them yet. After a start, a gateway also reads the rows of each folder that `rm` or `mv` has taken away.

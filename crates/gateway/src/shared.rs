@@ -10,7 +10,7 @@ use crate::admission::{Background, Gate};
 use crate::budget::Budget;
 use crate::cache::Cache;
 use crate::config::Config;
-use crate::content::SortedFolders;
+use crate::content::{Replacements, SortedFolders};
 use crate::deny::DenyList;
 use crate::metrics::Metrics;
 use crate::monitor::Monitor;
@@ -24,6 +24,7 @@ pub(crate) struct Shared {
     /// None without a cache.
     pub read_ahead: Option<Arc<ReadAhead>>,
     pub sorted_folders: Arc<SortedFolders>,
+    pub replacements: Arc<Replacements>,
     pub deny: Arc<DenyList>,
     pub names: Arc<Names>,
     pub search: Arc<Search>,
@@ -67,6 +68,7 @@ impl Shared {
             cache,
             read_ahead,
             sorted_folders: Arc::new(SortedFolders::new(sorted_bytes)),
+            replacements: Arc::new(Replacements::new()),
             deny,
             names,
             search,

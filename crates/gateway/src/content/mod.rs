@@ -103,7 +103,6 @@ struct Content {
     misses: Arc<Misses>,
     popularity: Popularity,
     ready: ReadyAnswers,
-    replacements: Replacements,
 }
 
 pub(crate) fn router(shared: &Shared, collection: Option<Root>) -> Router {
@@ -136,7 +135,6 @@ pub(crate) fn router(shared: &Shared, collection: Option<Root>) -> Router {
         misses: Arc::new(Misses::new()),
         popularity: Popularity::new(),
         ready: ReadyAnswers::new(),
-        replacements: Replacements::new(),
     }))
 }
 
@@ -189,7 +187,7 @@ impl Content {
         file: (&str, &Link),
     ) -> Result<bool, Error> {
         let reader = unless_withdrawn(&self.reader, self.shared.deny.takedowns());
-        Box::pin(self.replacements.has_any(&reader, newest, file)).await
+        Box::pin(self.shared.replacements.has_any(&reader, newest, file)).await
     }
 
     async fn answer(&self, whole_path: &str, request: &Parts) -> Result<Response, Problem> {

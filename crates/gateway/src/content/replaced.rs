@@ -4,7 +4,8 @@
 //! file gives no parts at `/c/NAME/path`, where they could be joined to the earlier file. Doubt counts as a change.
 //!
 //! Each of the last day's versions is compared once with the one before it, and what it has replaced goes into a
-//! [table](super::replaced_paths). A clock may be slow, so a version counts as no earlier than any before it.
+//! [table](super::replaced_paths). Any clock may be wrong. So a version counts as no earlier than any before it, nor than
+//! the last read that this gateway has served from an earlier one.
 
 use std::convert::Infallible;
 use std::sync::{Arc, mpsc};
@@ -47,7 +48,7 @@ pub(crate) struct Replacements {
 struct Changes {
     /// The newest that has been compared.
     last: Option<CollectionVersion>,
-    /// Until when the latest of those is late.
+    /// Until when the next version is late, whatever its date.
     until: Option<Instant>,
     paths: ReplacedPaths,
     /// The comparisons that have failed for a cause that may pass, and when they were tried.
@@ -103,6 +104,9 @@ impl Replacements {
         let new = || Ok::<_, Infallible>(Arc::default());
         let Ok(changes) = self.names.get_or_insert_with(newest.name(), new);
         let mut changes = changes.lock_owned().await;
+        if changes.last.as_ref() == Some(newest) {
+            changes.until = Some(Instant::now() + LATELY);
+        }
         if changes.is_behind(newest)
             || changes.unread.as_ref().is_some_and(|(_, at)| at.elapsed() >= COMPARE_AGAIN_AFTER)
         {
@@ -194,7 +198,7 @@ impl Changes {
         let mut steps = Vec::new();
         if self.is_behind(&newest) {
             steps = self.steps_up_to(reader, newest.clone()).await?;
-            self.until = steps.last().map(|(earlier, _)| earlier.until);
+            self.until = Some(Instant::now() + LATELY);
             self.last = Some(newest);
         }
         let due = self.unread.take_if(|(_, at)| at.elapsed() >= COMPARE_AGAIN_AFTER);

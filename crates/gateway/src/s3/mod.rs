@@ -68,7 +68,7 @@ use self::wire::{MOST_XML_BYTES, Wire};
 use crate::admission::Visit;
 use crate::budget::Budget;
 use crate::config::Config;
-use crate::content::{DECODED_PAGES, Replacements};
+use crate::content::DECODED_PAGES;
 use crate::problem::Problem;
 use crate::shared::Shared;
 
@@ -101,7 +101,6 @@ struct Store {
     /// By access key.
     accounts: HashMap<String, Account>,
     calendar: Arc<Calendar>,
-    replacements: Replacements,
     hashes: whole::Hashes,
     digests: digest::Digests,
     /// For bodies on their way in, so that those cannot shut readers out.
@@ -190,7 +189,6 @@ pub(crate) fn add(
         reader,
         accounts,
         calendar,
-        replacements: Replacements::new(),
         hashes: whole::Hashes::new(),
         digests: digest::Digests::new(),
         budget: Budget::new(config.buffer_mib.div_ceil(4)),

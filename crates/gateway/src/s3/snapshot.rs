@@ -60,7 +60,9 @@ impl Snapshot<'_> {
     /// Fails if a later part of `link` at `path` could be joined to a file that was there lately.
     pub async fn ensure_not_replaced(&self, path: &str, link: &Link) -> Answer<()> {
         let Some(version) = &self.version else { return Ok(()) };
-        if Box::pin(self.store.replacements.has_any(&self.reader, version, (path, link))).await? {
+        if Box::pin(self.store.shared.replacements.has_any(&self.reader, version, (path, link)))
+            .await?
+        {
             let numbered = Reference::new(version.root(), path).url();
             return Err(refuse!(PreconditionFailed, "{}", Problem::Replaced(numbered)));
         }

@@ -81,8 +81,9 @@ async fn if_match_ignored() {
     };
     assert_eq!(resume(&format!("\"other\", {etag}")).await, 206);
     assert_eq!(resume(&format!("W/{etag}")).await, 412);
+    assert_eq!(resume("*").await, 206);
     site.publish("maps", &folder(&site, &[("a", "two")]).await);
-    assert_eq!([resume(&etag).await, resume("*").await], [412, 206]);
+    assert_eq!([resume(&etag).await, resume("*").await], [412, 412]);
 }
 
 #[tokio::test(start_paused = true)]

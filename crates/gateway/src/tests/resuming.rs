@@ -195,6 +195,24 @@ async fn a_slow_clocks_version_lets_no_download_join_two_files() {
     }
 }
 
+/// Its own clock is fast, or all publishers' are slow.
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_has_just_served_a_file_needs_no_date_to_refuse_parts_of_the_next() {
+    let site = Site::new(0, 64).await;
+    site.correct(30, &[("a", "1884"), ("same", "1884")]).await;
+    for _ in 0..2 {
+        tokio::time::advance(2 * DAY).await;
+        site.confirm();
+        assert_eq!(text(site.get("/c/rolls/a", &[]).await).await, "1884");
+    }
+    for number in 0..20 {
+        site.correct(30, &[("a", "1905"), ("same", "1884"), ("n", &number.to_string())]).await;
+    }
+    for (name, status) in [("a", 412), ("same", 206)] {
+        assert_eq!(site.part(name, "2-").await.status(), status, "{name}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_fast_clocks_version_stops_parts_for_a_day_and_no_longer() {
     let site = Site::new(0, 64).await;
@@ -264,6 +282,7 @@ async fn a_download_that_is_resumed_over_a_day_after_a_correction_is_refused() {
     let site = Site::new(0, 64).await;
     site.correct(27, &[("a", "1884")]).await;
     let start = text(site.part("a", "0-1").await).await;
+    tokio::time::advance(DAY + DAY / 12).await;
     site.correct(26, &[("a", "1905")]).await;
     assert_ne!(start + &text(site.part("a", "2-").await).await, "1805", "two versions are joined");
 }
