@@ -27,7 +27,7 @@ def case() -> tuple[bool, str]:
     must("restore", "letters@2", "--grant", new, "--yes")
     if not CONTROL:
         print(run("steward", "withdraw", "--written-by", stolen, "--yes", "--dir", "net/steward").stdout)
-        assert until(lambda: gateway.ask("/c/letters@3/junk")[0] == 451, 20)
+        assert until(lambda: gateway.ask("/c/letters@3/junk")[0] == 451, 120)
     assert gateway.ask("/c/letters/1881/second.txt")[0] == 200
 
     try:

@@ -410,6 +410,24 @@ fn forge_a_version() {
     assert!(!own.verify(&network));
 }
 
+/// A stranger asks for a turn with a version that seems to have lost a race. Then one does who has truly lost.
+fn forge_a_loss() {
+    let mut world = world();
+    let (client, elder, mut chain) = (world.add_client(), elders(&world)[0], Vec::new());
+    publish(&mut world, client, "maps", &mut chain);
+    world.run_for(secs(1));
+    let (lost, mut forged) = (world.cast().version("maps", None, "lost"), chain[0].clone());
+    forged.version.time += 1;
+    // One that is not held back is refused, as its number is taken.
+    for (asking, refusal) in
+        [(forged, Refusal::Invalid(Invalid::NotNext)), (lost.clone(), Refusal::TooSoon)]
+    {
+        world.ask(elder, Request::BringBack(asking.into())).unwrap();
+        let reply = world.ask(elder, Request::Publish(lost.clone().into())).unwrap();
+        assert_eq!(reply.response, Response::Refused(refusal));
+    }
+}
+
 /// Nodes that come back after a re-founding fetch the record of a version that it has undone. The first
 /// holder to answer has spoilt its stamp.
 fn forge_an_undone_record() {
@@ -467,6 +485,7 @@ fn every_signature_check_refuses_something() {
     forge_an_early_vote();
     forge_a_proof();
     forge_a_version();
+    forge_a_loss();
     forge_an_undone_record();
     forge_for_the_steward();
     forge_a_checkpoint();
