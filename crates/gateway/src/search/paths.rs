@@ -7,9 +7,10 @@ use std::ops::Range;
 use sectionstore_client::sheets::{MADE, TABLE};
 use tantivy::tokenizer::{PreTokenizedString, Token};
 
+use super::text::Format;
 use super::words::analyzer;
 
-/// A word, and what stands for it before a number. Else the surname Page would find every `page_7.txt`.
+/// A word, and what stands for it before a number in a text's path. Else the surname Page would find every `page_7.txt`.
 const PAGE: (&str, &str) = ("page", "#page");
 
 fn is_a_number(word: &str) -> bool {
@@ -51,8 +52,9 @@ pub(super) fn words(path: String, has_no_text: bool) -> PreTokenizedString {
             tokens.extend((!made.contains(&word.offset_from)).then(|| word.clone()));
         });
     }
+    let is_text = Format::may_be_at(&path);
     for at in 1..tokens.len() {
-        if tokens[at - 1].text == PAGE.0 && is_a_number(&tokens[at].text) {
+        if is_text && tokens[at - 1].text == PAGE.0 && is_a_number(&tokens[at].text) {
             tokens[at - 1].text = PAGE.1.into();
         }
     }
