@@ -13,3 +13,13 @@ Fixed for `withdraw`. `deny add NAME/path` still covers that path in every versi
 **Cost.** One more lookup of the name, and one more table.
 
 **Tests.** `withdrawing_an_earlier_master_leaves_the_sheets` and `a_withdrawal_finds_a_renumbered_sheets_earlier_scan`, which run the advised commands.
+
+## What a test of this fix found
+
+[An independent test](../checks/0.7.0-late-fixes.md) found two leaks that the fix had brought. Both are mended, and no second test has looked at that.
+
+- A kept picture passed for an unchanged page, although only the master had been replaced. Now nothing is spared unless some sheet's own file has changed with the master.
+  Test: `a_master_that_was_replaced_alone_takes_the_pictures_that_were_made_of_it`.
+- A transcript could place a sheet where another sheet's scan is. Test: `a_transcript_that_is_put_right_does_not_move_its_rescanned_sheet`.
+
+Its other finds are in the known issues.

@@ -249,6 +249,11 @@ impl OtherForms {
         self.newest = later.filter(|it| it.folder == stated.folder).and_then(|it| it.volume.ok());
         let Some(newest) = &self.newest else { return };
         let kept = HashSet::<_>::from_iter(newest.files().map(|it| it.0));
+        // A master that was replaced or deleted alone has left its old pages in the files that were made of it.
+        let is_remade = |at: &usize| volume.own_files(*at).any(|it| !kept.contains(it.2));
+        if !self.places.iter().any(is_remade) {
+            return;
+        }
         let (before, spared) = (self.places.len(), &mut self.spared);
         self.places.retain(|at| {
             let is_replaced = |path: &str| volume.link(path).is_some_and(|it| !kept.contains(it));

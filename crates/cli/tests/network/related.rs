@@ -238,12 +238,17 @@ fn a_sheets_folder_or_a_many_paged_master_takes_what_is_made_of_it_and_suggests_
 
 /// Publishes a volume with these pages, in one master if it `is_bound`. A page's text has only its first letter.
 fn publish_pages(shell: &Shell, pages: &str, is_bound: bool) -> Result<u64> {
+    publish_edited(shell, pages, is_bound, "true")
+}
+
+/// The same, once this `edit` has run in the volume's folder.
+fn publish_edited(shell: &Shell, pages: &str, is_bound: bool, edit: &str) -> Result<u64> {
     let master = if is_bound { "book.pdf" } else { "$n.tif" };
     shell.script(&format!(
         "rm -rf v; mkdir v; cd v; echo label,image,thumbnail,master,text > sheets.csv; n=0
         for it in {pages}; do n=$((n + 1)); echo picture $it > $n.jpg; echo ${{it:0:1}} > $n.txt
             echo scan $it >> {master}; echo $it,$n.jpg,,{master},$n.txt >> sheets.csv; done
-        cd ..; sectionstore rm sample/v --yes --no-wait || true"
+        {edit}; cd ..; sectionstore rm sample/v --yes --no-wait || true"
     ))?;
     Ok(shell.json("put v --into sample/v --no-wait")?["version"].as_u64().unwrap())
 }
@@ -299,5 +304,34 @@ fn a_withdrawal_finds_a_renumbered_sheets_earlier_scan_and_names_no_other_sheet(
     assert!(said.contains("have other names") && said.contains(&earlier("2.jpg")), "{said}");
     assert!(!said.contains(&earlier("3.")), "{said}");
     assert_eq!(pictures(&shell, versions)?, ["b c d", "new c d"]);
+    Ok(())
+}
+
+#[test]
+fn a_master_that_was_replaced_alone_takes_the_pictures_that_were_made_of_it() -> Result<()> {
+    let network = start("--nodes 5 --elders 4 --gateways 0");
+    let (shell, dir) = (Shell::of(&network), network.dir().join("steward"));
+    let versions = [
+        publish_pages(&shell, "a b c", true)?,
+        publish_edited(&shell, "a b c", true, "echo redacted > book.pdf")?,
+    ];
+    let said = withdraw_as_advised(&shell, &dir, &format!("sample@{}/v/book.pdf", versions[0]))?;
+    assert!(said.contains("loses 3 sheets"), "{said}");
+    assert_eq!(pictures(&shell, versions)?, ["", ""]);
+    Ok(())
+}
+
+#[test]
+fn a_transcript_that_is_put_right_does_not_move_its_rescanned_sheet() -> Result<()> {
+    let network = start("--nodes 5 --elders 4 --gateways 0");
+    let (shell, dir) = (Shell::of(&network), network.dir().join("steward"));
+    let versions = [
+        publish_edited(&shell, "a b c", false, "echo c > 2.txt; echo b > 3.txt")?,
+        publish_pages(&shell, "a b2 c", false)?,
+    ];
+    withdraw_as_advised(&shell, &dir, "sample/v/3.jpg")?;
+    assert_eq!(pictures(&shell, versions)?, ["a b", "a b2"]);
+    withdraw_as_advised(&shell, &dir, "sample/v/2.jpg")?;
+    assert_eq!(pictures(&shell, versions)?, ["a", "a"]);
     Ok(())
 }

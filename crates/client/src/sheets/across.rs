@@ -1,6 +1,6 @@
 //! Which sheet of one version of a volume is which of another. Names pass from sheet to sheet, so only bytes tell.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use super::{Role, Volume};
 use crate::FileLink;
@@ -42,11 +42,18 @@ impl Volume {
     pub fn across(&self, other: &Self) -> Across {
         let (ours, theirs) = (self.owners(), other.owners());
         let mut found = Across { places: Vec::new(), is_kept: Vec::new(), has_moved: false };
-        for at in 0..self.sheets.len() {
+        let is_scan = |role| matches!(role, Role::Image | Role::Master);
+        let known = Vec::from_iter((0..self.sheets.len()).map(|at| {
             let mut unique = self.own_files(at).filter(|it| ours[it.2].is_some());
-            let known = unique.find_map(|(_, path, link)| Some((path, (*theirs.get(link)?)?)));
-            let mut scans =
-                self.own_files(at).filter(|it| matches!(it.0, Role::Image | Role::Master));
+            unique.find_map(|(role, path, link)| Some((role, path, (*theirs.get(link)?)?)))
+        }));
+        // A text at the place of another sheet's scan has been put right. Its sheet has not moved there.
+        let by_scans = known.iter().flatten().filter(|it| is_scan(it.0));
+        let taken = HashSet::<_>::from_iter(by_scans.map(|it| it.2));
+        for (at, known) in known.into_iter().enumerate() {
+            let known = known.filter(|it| is_scan(it.0) || !taken.contains(&it.2));
+            let known = known.map(|(_, path, place)| (path, place));
+            let mut scans = self.own_files(at).filter(|it| is_scan(it.0));
             found.is_kept.push(scans.next().is_some_and(|it| theirs.contains_key(it.2)));
             found.has_moved |= known.is_some_and(|(path, place)| {
                 let now = other.sheets_of(path);
