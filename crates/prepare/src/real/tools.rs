@@ -32,7 +32,7 @@ const MOST_SAID_BYTES: u64 = 1 << 20;
 const OF_PIXELS: [&str; 7] =
     [" line ", "scanline", " of strip", " of tile", "in tile", "corrupt jpeg", "premature"];
 /// Those of poppler's errors that are not of a page's content, in lower case.
-const OF_METADATA: [&str; 12] = [
+const OF_METADATA: [&str; 13] = [
     "fontconfig",
     "optional content",
     "marked content",
@@ -45,6 +45,7 @@ const OF_METADATA: [&str; 12] = [
     "destination",
     "annot",
     "reconstruct",
+    "restoring state",
 ];
 const VIPS: &str = "install libvips: `apt install libvips-tools`, `brew install vips`, or on Windows put the bin \
                     folder from libvips.org on the PATH";
@@ -264,6 +265,13 @@ fn drain(
 #[cfg(all(test, unix))]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_stray_operator_is_no_damage_to_a_page() {
+        let stray = "syntax error: restoring state when no valid states to pop";
+        assert!(!is_of_content("pdftoppm", stray));
+        assert!(is_of_content("pdftoppm", "syntax error: bad block header in flate stream"));
+    }
 
     #[test]
     fn a_program_that_does_not_end_is_ended() {
