@@ -171,7 +171,11 @@ impl Counter {
         // With other terms, a void invite could pass for a live one.
         ensure!(old.invite.invitation().verify(&self.network), Refusal::Unknown);
         ensure!(!matches!(visit.standing, Standing::Revoked), Refusal::Revoked);
-        ensure!(issued.machine.is_some() || visit.now >= issued.expires, Refusal::Unused);
+        if issued.machine.is_none() && visit.now < issued.expires {
+            // Only the network knows whether it still works.
+            ensure!(!matches!(visit.standing, Standing::Unknown), Refusal::Unchecked);
+            bail!(Refusal::Unused);
+        }
         ensure!(issued.reissue_from.is_some_and(|from| from <= visit.now), Refusal::Reissued);
         let own = old.invite.invitation().node.map(|key| Hash(key.0)).or(issued.machine);
         match visit.standing {

@@ -165,6 +165,8 @@ fn a_dead_nodes_invite_is_replaced_once_and_its_replacement_only_after_a_month()
     let mut desk = Desk::new(false);
     let first = desk.enrol("192.0.2.1").unwrap();
     assert_eq!(desk.reissue(&first).err(), Some(Refusal::Unused));
+    desk.standing = Standing::Unknown;
+    assert_eq!(desk.reissue(&first).err(), Some(Refusal::Unchecked), "the network must be asked");
     desk.standing = Standing::Revoked;
     assert_eq!(desk.reissue(&first).err(), Some(Refusal::Revoked), "it works no more");
     desk.claim(&first, 1, true).unwrap();
