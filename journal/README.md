@@ -51,6 +51,16 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [checks/0.6.0-last.md](checks/0.6.0-last.md) | The last outside check of 0.6.0's promises, with every run. |
 | [checks/0.6.0-driver.md](checks/0.6.0-driver.md) | An independent test of taking replies before timers. |
 | [checks/0.6.0-guides.md](checks/0.6.0-guides.md) | An independent test that follows the guides as a newcomer would. |
+| [checks/0.7.0-core.md](checks/0.7.0-core.md) | An independent test of 43 elders, snapshots, re-foundings and moves. |
+| [checks/0.7.0-promises.md](checks/0.7.0-promises.md) | An independent check of clients' records against the promises. |
+| [checks/0.7.0-tools.md](checks/0.7.0-tools.md) | An independent test of the operator's tools, with power cuts. |
+| [checks/0.7.0-disk-fixes.md](checks/0.7.0-disk-fixes.md) | An independent test of the fixes for disks and reach, and verdicts on laxer tests. |
+| [checks/0.7.0-purge-fixes.md](checks/0.7.0-purge-fixes.md) | The same for purges and the deny list. |
+| [checks/0.7.0-volume-fixes.md](checks/0.7.0-volume-fixes.md) | The same for volumes, mirrors and `get`. |
+| [checks/0.7.0-gateway-fixes.md](checks/0.7.0-gateway-fixes.md) | The same for times, searches and the saved map. |
+| [checks/0.7.0-late-fixes.md](checks/0.7.0-late-fixes.md) | The same for pictures, and the mends that those tests led to. |
+| [loosened.md](loosened.md) | What became of the tests that had become laxer, and of the bugs that had become limits. |
+| [costs-after-0.6.0.md](costs-after-0.6.0.md) | What these fixes cost the main job and the commands. |
 | [last-check-0.5.0.md](last-check-0.5.0.md) | The last check of 0.5.0: scenarios, storms, the upgrade and the fixes' cost. |
 | [scripts-on-0.5.0.md](scripts-on-0.5.0.md) | The verdict of each script of 0.4.0's bugs. |
 | [release-check.md](release-check.md) | The outside check of 0.4.0: each run and its verdict. |
@@ -219,6 +229,14 @@ Reasoning that was never measured says so. Older files use [words that the code 
 | [sheet-takedowns.md](sheet-takedowns.md) | What a takedown takes along with a file, by a table that it does not trust. |
 | [stars.md](stars.md) | `word*` among a million pages, and one hit for each sheet. |
 | [search.md](search.md) | An index that only proposes hits; ZIPs; IIIF. |
+| [catalog-of-copies.md](catalog-of-copies.md) | The steward's folder knows each purge's copy by what it holds. |
+| [mirror-keeps.md](mirror-keeps.md) | A mirror needs no network to keep what it has. |
+| [volumes-by-bytes.md](volumes-by-bytes.md) | A sheet is known by its bytes. |
+| [dates.md](dates.md) | Elders check a version's date. |
+| [losers-turn.md](losers-turn.md) | A loser of a race asks the elders for a turn. |
+| [gateway-shortages.md](gateway-shortages.md) | A client does less while it lags. |
+| [last-copies-first.md](last-copies-first.md) | A source sends first what it knows to be scarce. |
+| [notices-with-proofs.md](notices-with-proofs.md) | Two modelled cures for a second copy of a key. |
 
 ## The bugs of the last round
 

@@ -1013,3 +1013,43 @@ Each verdict is that of an independent test of the fixes, by reading. [restored-
 | The outside judge's rule for a calm minute | It passes over a 429 to a crawler, a role that only the new scenarios have. | No older record is judged otherwise. |
 | The new outside scenario `reserve` | After its first run it got one more crawl, as its `get` had not needed to wait. | Stricter. |
 | `readers_get_every_other_record_while_one_is_purged_and_brought_back_under_churn` | It could [restart most elders without a pause](chance-failures.md#a-purge-under-restarts-that-never-pause), and still demanded that commands succeed. Once one has been stuck for 60 s, only one elder is now restarted until it succeeds. | Two independent readings: the old test was wrong, and the new one is as strict for what is promised. It no longer demands that commands end while several elders keep restarting, or that reads bear that for over 60 s a command. |
+
+## After 0.6.0
+
+[loosened.md](loosened.md) has the scenarios that were pinned to protocol 5. Independent tests have read the changes below, and their verdicts are in [the checks](README.md) of 0.7.0. Changes that came after those tests have had no second reader.
+
+### Purges and withdrawals
+
+- `purges::doubts::no_other_command_delivers_a_purge`: its second command was `withdraw --undo`, which must now refuse after a dropped purge. It runs `withdraw --again` there, then checks the refusal, voids the purge, undoes the withdrawal, and checks that the dropped notice no longer wins. It ends with the same read.
+- The purges' helper `Archive::steward` also ages the withdrawals after a command, as a file of one chunk no longer skips the 35 s. No assertion has changed.
+- `purges::histories` and `a_purge_keeps_what_another_grant_had_saved_first` give `--despite-unlisted` to `--forget` and `--no-copy`, which is what those steps did before. `purges::outages` also tries a file of one chunk.
+- The lab's load of notices ages its withdrawal and adds `--without-absent-nodes`, so that its purges of one chunk still fall into the storm as before.
+
+### Mirrors, `get` and the deny list
+
+- `no_edits_withdrawals_outages_and_kills…` (mirror): it demanded that `--erase-withdrawn` leave nothing withdrawn on the shelf. Now what that same run has first named may stay, and nothing may go that no earlier run has named. It also has lost chunks, withdrawals during a run, re-foundings, full disks and no hard links, and checks every citation after every run. Its seeds take other paths, and there are 48 in place of 24. The volumes' tester has checked these changes, and found them as strict.
+- `a_file_has_one_link_whether…`, `an_interrupted_get_resumes…`, `what_get_and_the_map_call_done_is_synced`: each had `get` overwrite bytes that the network lacks, which is the bug. The first now deletes its copy between networks, and the others save the old bytes first (the last then names the file itself). Their assertions are unchanged.
+- `a_get_of_a_later_version_goes_on…`, `a_fetch_over_an_earlier_copy_makes_no_twin…`: they updated a copy by bare folder links, which now replace nothing. They give the same links as versions, with the same assertions. `a_second_get_into_a_folder_is_refused…`: its second folder's file has another name, as the test is about the lock. (No tester has checked these three.)
+
+### Volumes
+
+- `prepare::tests::model` (old): a many-paged master got all new pages *and* another count at once, and labels had to stay by page number, which is the bug. (New): it gets all new pages, or gains or loses pages at its end; a refusal is allowed only if a page had no row or a retouched picture. Seeds, steps and all assertions are the same. `a_master_that_is_saved_with_few_of_its_pages_costs_no_row` has the old case (a refusal, and no old picture). An independent tester has read it and found it as strict. `tests::marks` has the other changes of pages, and demands the right label.
+
+### Edits, times and S3
+
+- `a_download_that_is_resumed_over_a_day_after_a_correction_is_refused` (expected failure): its versions are 27 and 26 hours old, where they were 26 and 25, as the guard's day now has 25 hours. And 26 hours now really pass after the download's start, as the gateway remembers that. It shows the same bug.
+- `if_match_ignored`: it expected 206 for a later part with `If-Match: *` of a file that had just been replaced. That is the joined download, and passed only as its versions are dated 1970. It now expects 206 before the correction, and 412 after it.
+- `every_signature_check_refuses_something` has one more forger, `forge_a_loss`. Nobody else has checked these changes.
+- `s3/tests/{dates,withdrawn}.rs`: `Calendar` now takes signed notices, where the tests gave it a note and a filtered reader, and its calls return results. No assertion or seed has changed. In `the_versions_of_s3_are_passed_over_and_a_lost_page_does_not_close_the_bucket` all members now say that they lack the page. `history_that_is_out_of_reach_gives_an_error_and_no_time` has the other case.
+
+### Gateways
+
+- `a_gateway_has_saved_each_version_that_it_serves` excused a version if the gateway had logged a slow disk. It now excuses none, and so is stricter. A tester has checked that.
+- The script stopped-gateway-* became `a_gateway_whose_disk_hangs_ends_on_a_signal`. A tester found it less strict, so it now has an unsaved version too. It still sends no second signal; the tester saw that work by hand.
+
+### Nodes and notes
+
+- `the_files_of_a_folder_that_has_just_been_moved_survive_once_they_are_listed` now ends in `…_answered_for`, as a file is synced before a receipt or a proof, and no longer at the start. It is as strict for those, which is the promise.
+- `a_grant_takes_over_anothers_notes_only_once_that_is_revoked` demanded the bug. `a_grant_lists_anothers_notes_only_if_that_has_no_register_and_is_not_revoked` has its cases and one more.
+- `a_chunk_whose_name_is_blocked_fails_alone_in_its_group` and `a_failure_of_the_disk_is_not_taken_for_a_missing_chunk_or_for_success` expect the new, narrower error for a blocked name.
+- `readers_get_every_other_record_while_one_is_purged_and_brought_back_under_churn` waits for each restarted node's vote. That is gentler than restarts without a pause, under which no promise holds. It is the form that an independent reading proposed.

@@ -18,4 +18,4 @@ Our first form set such a file aside. An independent test showed that one audit 
 
 **Tests.** `a_copy_that_cannot_be_synced_gets_no_receipt_and_is_still_a_source`, `a_file_that_its_owner_has_put_back_survives_once_it_is_answered_for`, `a_file_whose_sync_fails_is_not_answered_for` and `a_receipt_or_a_proof_for_a_file_that_was_there_waits_for_its_sync`. In the finder's script, 40 of 40 files now outlast the cut.
 
-**Cost.** One `fdatasync` of a clean file for each proof, and for each receipt for a chunk that was there already. Readers and first writes pay nothing. COSTSYNC
+**Cost.** One `fdatasync` of a clean file for each proof, and for each receipt for a chunk that was there already. Readers and first writes pay nothing. [On a fast disk](../costs-after-0.6.0.md), an audit took 9% longer, which is within the runs' spread. Slow disks were not measured.
